@@ -84,9 +84,10 @@ TEST(SpillsTest, FindsExactTimesAndVolumesWithFullCoverage) {
   const OutfallLog log =
       make_log({{610'000, 1'345'000}, {2'000'000, 2'005'000}, {3'500'000, kHourMs}}, kHourMs);
   const OutfallSpills outfall = find_spills(log, {}, kHourMs);
-  EXPECT_THAT(outfall.spills, ElementsAre(FieldsAre(610'000, 1'345'000, 735'000, 1, std::nullopt, true, 0),
-                                          FieldsAre(2'000'000, 2'005'000, 5000, 0, std::nullopt, true, 0),
-                                          FieldsAre(3'500'000, kHourMs, 100'000, 0, std::nullopt, true, 0)));
+  EXPECT_THAT(outfall.spills,
+              ElementsAre(FieldsAre(610'000, 1'345'000, 735'000, 1, std::nullopt, true, 0, _),
+                          FieldsAre(2'000'000, 2'005'000, 5000, 0, std::nullopt, true, 0, _),
+                          FieldsAre(3'500'000, kHourMs, 100'000, 0, std::nullopt, true, 0, _)));
   EXPECT_EQ(outfall.coverage_fraction, 1);
   EXPECT_EQ(outfall.unknown_from_ms, std::nullopt);
 }
@@ -117,7 +118,7 @@ TEST(SpillsTest, AttributesASpillDuringAnOutageToTheWholeOutage) {
   OutfallLog log = make_log({{40 * kMinuteMs, 50 * kMinuteMs}}, 2 * kHourMs);
   erase_readings(log, 30 * kMinuteMs, kHourMs);
   const OutfallSpills outfall = find_spills(log, {}, 2 * kHourMs);
-  EXPECT_THAT(outfall.spills, ElementsAre(FieldsAre(30 * kMinuteMs, kHourMs, 600'000, 1, _, true, 0)));
+  EXPECT_THAT(outfall.spills, ElementsAre(FieldsAre(30 * kMinuteMs, kHourMs, 600'000, 1, _, true, 0, _)));
   EXPECT_EQ(outfall.coverage_fraction, 0.75);
 }
 
@@ -161,7 +162,7 @@ TEST(SpillsTest, ATrickleDoesNotCountAcrossARestart) {
     reading.key.epoch = reading.time_ms > 15 * kMinuteMs ? 2 : 1;
   }
   EXPECT_THAT(find_spills(log, {}, kHourMs).spills,
-              ElementsAre(FieldsAre(0, kHourMs, 360'000, 0, _, true, 0)));
+              ElementsAre(FieldsAre(0, kHourMs, 360'000, 0, _, true, 0, _)));
 }
 
 TEST(SpillsTest, FlagsSpillsWithoutRainDuringThemOrInThe24HoursBefore) {
@@ -172,8 +173,8 @@ TEST(SpillsTest, FlagsSpillsWithoutRainDuringThemOrInThe24HoursBefore) {
                                   32 * kHourMs);
   const RainRecord rain{{{0, kHourMs, 0.2}, {4 * kHourMs, 5 * kHourMs, 3}}};
   EXPECT_THAT(find_spills(log, rain, 32 * kHourMs).spills,
-              ElementsAre(FieldsAre(_, _, _, _, true, _, 0), FieldsAre(_, _, _, _, false, _, 0),
-                          FieldsAre(_, _, _, _, false, _, 0), FieldsAre(_, _, _, _, true, _, 0)));
+              ElementsAre(FieldsAre(_, _, _, _, true, _, 0, _), FieldsAre(_, _, _, _, false, _, 0, _),
+                          FieldsAre(_, _, _, _, false, _, 0, _), FieldsAre(_, _, _, _, true, _, 0, _)));
 }
 
 TEST(SpillsTest, WritesMillilitresExactlyAndNamesAsText) {

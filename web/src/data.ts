@@ -251,9 +251,12 @@ export interface LoggedSpills {
   is_provisional: boolean;
   /** False if only a level shows one of the spills. */
   has_every_volume: boolean;
+  spill_count: number;
   duration_s: number;
   count_12_24: number;
+  /** Null if none is known to be in dry weather, and some may be. */
   dry_weather_count: number | null;
+  unknown_weather_count: number;
   coverage_fraction: number;
   is_complete: boolean;
 }
@@ -319,7 +322,7 @@ export interface ReportCity {
 
 export interface SpillData {
   logged_spills: LoggedSpills[];
-  /** The largest of `spill_count` spills, in order of time. */
+  /** Those in dry weather and the largest of `spill_count` spills, in order of time. */
   spills: SingleSpill[];
   spill_count: number;
   min_counted_flow_lps: number;
@@ -340,7 +343,20 @@ export interface DeployedSite {
   permit: string | null;
 }
 
+/** Of several gauges, `depth_mm` and `coverage_fraction` are the means. A depth is null if nothing was recorded. */
+export interface RainSummary {
+  depth_mm: number | null;
+  max_depth_mm: number | null;
+  coverage_fraction: number;
+}
+
+export interface RecordedRain {
+  gauges: (RainSummary & { site: string })[];
+  days: (RainSummary & { start_s: number })[];
+}
+
 export interface DeploymentReportData extends SpillData, StorageFile {
+  rain: RecordedRain;
   revocations: Revocations;
   log_verification: LogVerification;
   start_unix_s: number;

@@ -22,14 +22,15 @@ std::vector<std::filesystem::path> export_geojson(const std::filesystem::path& r
                                                   const City& city, const std::string& crs);
 
 // The same for a deployment, from its historian's `levels`: the depths and positions, and each site's peak
-// depth.
-std::vector<std::filesystem::path> export_deployment_csv(const Deployment& deployment);
+// depth. Both cover `period`.
+std::vector<std::filesystem::path> export_deployment_csv(const Deployment& deployment, TimeRange period);
 std::vector<std::filesystem::path> export_deployment_geojson(const Deployment& deployment,
-                                                             const std::string& crs);
+                                                             const std::string& crs, TimeRange period);
 
 // Part of a deployment's CSV export: how each epoch of each site's log has ended, and which rows had no
 // checksum. `start_unix_s` is the origin of the store's times.
 std::vector<std::filesystem::path> export_log_verification(const std::filesystem::path& directory,
-                                                           Database& store, int64_t start_unix_s);
+                                                           Database& store, int64_t start_unix_s,
+                                                           TimeRange period);
 
 }  // namespace stormmesh

@@ -13,6 +13,7 @@ struct Discharge {
   int64_t end_ms = 0;
   int64_t volume_ml = 0;
   bool is_watched = false;  // The logger read the meter throughout.
+  int64_t skipped_ms = 0;   // See Spill.
 };
 
 // `spill` is one spill's discharges in the order of time. Its meter shows water late by up to `max_pause_ms`.

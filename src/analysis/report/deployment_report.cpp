@@ -1,62 +1,39 @@
 #include "analysis/report/deployment_report.h"
 
-#include <algorithm>
+#include <array>
 #include <map>
 
+#include "analysis/report/deployment_history.h"
 #include "analysis/report/revocations.h"
 #include "analysis/report/spill_description.h"
+#include "analysis/report/spill_return.h"
 #include "analysis/report/verification_description.h"
-#include "core/controller/event_log/spill_readings.h"
-#include "operations/deployment/deployment.h"
 #include "operations/deployment/storage_file.h"
-#include "operations/deployment/store_check.h"
 #include "operations/page/site_mode.h"
-#include "platform/support/input_error.h"
-#include "services/historian/historian_reader.h"
-#include "services/historian/meters/spill_totals.h"
 #include "simulation/harness/run_directory.h"
 
 namespace stormmesh {
 namespace {
 
-// A historian commits every few seconds of real time.
-constexpr double kMaxRealHeartbeatAgeMs = 10'000;
-
 struct SiteCounts {
-  std::map<RecordKind, int64_t> by_kind;
+  std::array<int64_t, kMaxRecordKindCount> by_kind{};
   std::optional<int64_t> last_record_ms;
-  const char* last_permit = nullptr;
+
+  int64_t get_count(RecordKind kind) const { return by_kind.at(static_cast<size_t>(kind)); }
 };
 
-struct Period {
-  int64_t start_ms = 0;  // A multiple of the readings' periods, so that SpillFinder can count from it.
-  int64_t end_ms = 0;
-};
-
-Period find_period(const HistorianReader& reader, const Deployment& deployment) {
-  int64_t first_ms = INT64_MAX;
-  reader.scan_records_of_kind(RecordKind::kBoot, [&](const StoredRecord& stored) {
-    first_ms = std::min(first_ms, stored.record.time_ms);
-  });
-  if (first_ms == INT64_MAX) {
-    throw InputError(
-        fmt::format("{}: the historian has no records yet", deployment.get_directory().string()));
-  }
-  // This machine's clock may be behind the historian's.
-  return {first_ms - first_ms % kIdleReadingPeriodMs,
-          std::max({first_ms + 1, deployment.get_record().calendar.read_wall_ms(),
-                    reader.read_completeness().heartbeat_ms})};
-}
-
-bool is_historian_running(const HistorianReader& reader, const Deployment& deployment, int64_t now_ms) {
-  const int64_t age_ms = now_ms - reader.read_completeness().heartbeat_ms;
-  return age_ms <= kReportingDelayMs ||
-         static_cast<double>(age_ms) <= kMaxRealHeartbeatAgeMs * deployment.get_record().calendar.clock_speed;
+// As the mode and the alarms, it is the present one.
+PageJson describe_last_permit(const HistorianReader& reader, SiteIndex site) {
+  const std::vector<StoredRecord> permits =
+      reader.read_newest_records(site, 1, std::array{RecordKind::kPermit});
+  const char* name =
+      permits.empty() ? nullptr : get_detail_name(RecordKind::kPermit, permits[0].record.detail);
+  return name != nullptr ? PageJson(name) : PageJson();
 }
 
 // `DeployedSite` in web/src/data.ts.
-PageJson describe_site(const CatalogueSite& site, SiteStatus status, SiteCounts counts,
-                       const Period& period) {
+PageJson describe_site(const CatalogueSite& site, SiteStatus status, const SiteCounts& counts,
+                       TimeRange period) {
   // Only a site that is being removed closes its log.
   status.is_retired = site.is_retired || status.is_complete;
   PageJson actuators = PageJson::array();
@@ -68,87 +45,61 @@ PageJson describe_site(const CatalogueSite& site, SiteStatus status, SiteCounts 
           {"mode", get_displayed_mode(status)},
           {"alarms", list_site_alarms(status)},
           {"last_record_s",
-           counts.last_record_ms ? PageJson((*counts.last_record_ms - period.start_ms) / 1000) : PageJson()},
-          {"boot_count", counts.by_kind[RecordKind::kBoot]},
-          {"shadow_count", counts.by_kind[RecordKind::kShadow]},
-          {"command_count", counts.by_kind[RecordKind::kCommand]},
-          {"order_count", counts.by_kind[RecordKind::kOrder]},
-          {"permit", counts.last_permit != nullptr ? PageJson(counts.last_permit) : PageJson()},
-          {"gap_count", counts.by_kind[RecordKind::kGap]}};
+           counts.last_record_ms ? PageJson((*counts.last_record_ms - period.from_ms) / 1000) : PageJson()},
+          {"boot_count", counts.get_count(RecordKind::kBoot)},
+          {"shadow_count", counts.get_count(RecordKind::kShadow)},
+          {"command_count", counts.get_count(RecordKind::kCommand)},
+          {"order_count", counts.get_count(RecordKind::kOrder)},
+          {"gap_count", counts.get_count(RecordKind::kGap)}};
 }
 
 }  // namespace
 
-void write_deployment_report(const std::filesystem::path& directory) {
+std::vector<std::filesystem::path> write_deployment_report(const std::filesystem::path& directory,
+                                                           const PeriodOptions& period_options,
+                                                           const std::filesystem::path& output_directory) {
   const Deployment deployment(directory);
-  HistorianReader reader(load_checked_store_location(deployment));
-  reader.begin_snapshot();
-  const Catalogue catalogue = reader.read_catalogue();
-  const Period period = find_period(reader, deployment);
-  const int64_t duration_ms = period.end_ms - period.start_ms;
-  const int64_t start_unix_s = deployment.get_record().calendar.start_unix_s + period.start_ms / 1000;
-
-  const std::vector<SiteStatus> statuses = reader.read_statuses();
-  const std::vector<std::vector<MeterLedger>> ledgers = reader.read_ledgers();
-  const std::vector<SpillTotal> totals =
-      list_spill_totals(catalogue, ledgers, statuses, period.end_ms, read_latest_boots(reader, ledgers));
-  std::map<const SpillTotal*, SpillFinder> river_finders;
-  std::map<TotaliserId, SpillFinder*> finders;
-  for (const SpillTotal& total : totals) {
-    for (const TotaliserId id : total.totalisers) {
-      if (total.is_river) {
-        const std::string& name = catalogue[id.site].totalisers[id.index].node;
-        finders[id] = &river_finders.try_emplace(&total, name, duration_ms).first->second;
-      }
-    }
-  }
-  const auto visit_finders = [&](SiteIndex site, const auto& visit) {
-    for (auto entry = finders.lower_bound({site, 0}); entry != finders.end() && entry->first.site == site;
-         ++entry) {
-      visit(*entry->second);
-    }
-  };
+  const DeploymentHistory history(deployment, period_options);
+  const HistorianReader& reader = history.get_reader();
+  const Catalogue& catalogue = history.get_catalogue();
+  const TimeRange period = history.get_period();
+  const SpillReturn spill_return{catalogue, deployment.get_record().calendar.start_unix_s, period,
+                                 history.read_spills(), history.read_rain(period)};
   std::map<size_t, SiteCounts> counts;
   RevocationCounter revocations;
-  reader.scan_records([&](StoredRecord stored) {
-    revocations.add_record(stored);
-    if (stored.record.kind == RecordKind::kPermit) {
-      counts[stored.site].last_permit = get_detail_name(RecordKind::kPermit, stored.record.detail);
-    }
-    ++counts[stored.site].by_kind[stored.record.kind];
-    counts[stored.site].last_record_ms = stored.record.time_ms;
-    if (const auto finder = finders.find({stored.site, stored.record.asset});
-        stored.record.kind == RecordKind::kOverflow && finder != finders.end()) {
-      stored.record.time_ms -= period.start_ms;
-      finder->second->add_reading(stored, stored.record.key > statuses.at(stored.site).replicated_key);
-    } else if (stored.record.kind == RecordKind::kShutdown) {
-      visit_finders(stored.site, [&](SpillFinder& site_finder) { site_finder.add_shutdown(stored); });
-    }
-  });
-  for (const ClockStep& step : read_clock_steps(reader.get_database())) {
-    visit_finders(step.site, [&](SpillFinder& finder) { finder.add_clock_step(step); });
-  }
-  const bool is_running = is_historian_running(reader, deployment, period.end_ms);
-  std::vector<OutfallSpills> outfalls;
-  outfalls.reserve(river_finders.size());
-  for (const auto& [total, finder] : river_finders) {
-    const int64_t age_ms = period.end_ms - ledgers[total->newest.site][total->newest.index].state.time_ms;
-    outfalls.push_back(finder.finish_deployment((is_running && total->is_current()) || total->has_ended ||
-                                                (total->has_reading && age_ms <= kReportingDelayMs)));
-  }
-  std::ranges::stable_sort(outfalls, {}, &OutfallSpills::name);
+  reader.get_database().scan_records({.period = history.get_record_period()},
+                                     [&](const StoredRecord& stored) {
+                                       revocations.add_record(stored);
+                                       SiteCounts& site_counts = counts[stored.site];
+                                       ++site_counts.by_kind.at(static_cast<size_t>(stored.record.kind));
+                                       site_counts.last_record_ms = stored.record.time_ms;
+                                     });
 
-  PageJson data = describe_spills(outfalls);
+  const int64_t duration_ms = period.to_ms - period.from_ms;
+  const int64_t start_unix_s = spill_return.start_unix_s + period.from_ms / 1000;
+  PageJson data = describe_spills(spill_return.outfalls);
   data["start_unix_s"] = start_unix_s;
   data["duration_s"] = duration_ms / 1000;
+  data["rain"] = spill_return.describe_rain();
   data["revocations"] = revocations.describe_revocations(catalogue.size(), {});
-  data["log_verification"] = describe_log_verification(reader, period.start_ms);
+  data["log_verification"] = describe_log_verification(reader, period.from_ms, history.get_record_period());
   data.update(describe_storage_file(directory));
+  const std::vector<SiteStatus> statuses = reader.read_statuses();
   for (size_t site = 0; site < catalogue.size(); ++site) {
     data["sites"].push_back(describe_site(catalogue[site], statuses.at(site), counts[site], period));
+    data["sites"].back()["permit"] =
+        catalogue[site].actuators.empty() ? PageJson() : describe_last_permit(reader, site);
   }
-  write_text_file(directory / kSpillsFileName, format_spills_csv(outfalls, start_unix_s, duration_ms, true));
-  write_text_file(directory / kReportFileName, format_page("deployment", data));
+  create_directories(output_directory);
+  std::vector<std::filesystem::path> paths;
+  for (const auto& [name, text] :
+       {std::pair{kReportFileName, format_page("deployment", data)},
+        {kSpillsFileName, format_spills_csv(spill_return.outfalls, start_unix_s, duration_ms, true)},
+        {kReturnFileName, spill_return.format_outfalls_csv()},
+        {kDailyRainFileName, spill_return.format_rain_csv()}}) {
+    write_text_file(paths.emplace_back(output_directory / name), text);
+  }
+  return paths;
 }
 
 }  // namespace stormmesh

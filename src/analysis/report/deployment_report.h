@@ -2,10 +2,15 @@
 #pragma once
 
 #include <filesystem>
+#include <vector>
+
+#include "operations/deployment/period_options.h"
 
 namespace stormmesh {
 
-// Writes report.html and spills.csv into `directory`, for the time from the first record until now.
-void write_deployment_report(const std::filesystem::path& directory);
+// Writes report.html, spills.csv and the files of spill_return.h, and returns their paths.
+std::vector<std::filesystem::path> write_deployment_report(const std::filesystem::path& directory,
+                                                           const PeriodOptions& period_options,
+                                                           const std::filesystem::path& output_directory);
 
 }  // namespace stormmesh

@@ -8,13 +8,11 @@
 
 #include "analysis/comparison/comparison_tables.h"
 #include "analysis/report/baselines.h"
-#include "analysis/report/deployment_report.h"
 #include "analysis/report/replay.h"
 #include "analysis/report/run_city.h"
 #include "analysis/report/run_log.h"
 #include "analysis/report/spill_description.h"
 #include "analysis/report/verification_description.h"
-#include "operations/deployment/deployment.h"
 #include "operations/deployment/storage_file.h"
 #include "operations/page/network_description.h"
 #include "operations/page/order_description.h"
@@ -262,10 +260,6 @@ class ReportWriter {
 }  // namespace
 
 std::vector<std::string> write_report(const ReportOptions& options) {
-  if (Deployment::is_deployment(options.run_directory)) {
-    write_deployment_report(options.run_directory);
-    return {};
-  }
   if (std::isnan(options.events_from_h.value_or(0))) {
     throw InputError("--events-from-h is nan; expected a number of hours");
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "analysis/report/spill_summary.h"
 #include "core/protocol/spill_counter.h"
 
 namespace stormmesh {
@@ -10,34 +11,20 @@ namespace {
 constexpr size_t kMaxListedSpillCount = 500;
 
 PageJson describe_logged_spills(const OutfallSpills& outfall) {
-  int64_t volume_ml = 0;
-  int64_t duration_ms = 0;
-  int count_12_24 = 0;
-  int dry_weather_count = 0;
-  bool is_weather_known = true;
-  int64_t suspect_ml = 0;
-  for (const UnknownInterval& interval : outfall.unknown_intervals) {
-    suspect_ml += interval.suspect_ml;
-  }
-  for (const Spill& spill : outfall.spills) {
-    volume_ml += spill.volume_ml;
-    duration_ms += spill.get_duration_ms();
-    count_12_24 += spill.count_12_24;
-    dry_weather_count += spill.is_dry_weather.value_or(false) ? 1 : 0;
-    is_weather_known &= spill.is_dry_weather.has_value();
-  }
-  const auto is_provisional = [&](const auto& row) { return row.end_ms >= outfall.provisional_from_ms; };
+  const SpillSummary summary = summarise_spills(outfall);
+  const bool is_weather_unknown = summary.unknown_weather_count > 0 && summary.dry_weather_count == 0;
   return {{"name", outfall.name},
-          {"is_provisional", std::ranges::any_of(outfall.spills, is_provisional) ||
-                                 std::ranges::any_of(outfall.unknown_intervals, is_provisional)},
-          {"volume_ml", volume_ml},
-          {"suspect_ml", suspect_ml},
-          {"has_every_volume", std::ranges::all_of(outfall.spills, &Spill::has_volume)},
-          {"duration_s", duration_ms / 1000},
-          {"count_12_24", count_12_24},
-          {"dry_weather_count", is_weather_known ? PageJson(dry_weather_count) : PageJson()},
+          {"is_provisional", summary.is_provisional},
+          {"volume_ml", summary.volume_ml},
+          {"suspect_ml", summary.suspect_ml},
+          {"has_every_volume", summary.has_every_volume},
+          {"spill_count", outfall.spills.size()},
+          {"duration_s", summary.duration_ms / 1000},
+          {"count_12_24", summary.count_12_24},
+          {"dry_weather_count", is_weather_unknown ? PageJson() : PageJson(summary.dry_weather_count)},
+          {"unknown_weather_count", summary.unknown_weather_count},
           {"coverage_fraction", outfall.coverage_fraction},
-          {"is_complete", !outfall.unknown_from_ms && outfall.unknown_intervals.empty()}};
+          {"is_complete", summary.is_complete}};
 }
 
 PageJson describe_largest_spills(std::span<const OutfallSpills> outfalls) {
@@ -48,8 +35,9 @@ PageJson describe_largest_spills(std::span<const OutfallSpills> outfalls) {
       entries.emplace_back(index, &spill);
     }
   }
-  std::ranges::stable_sort(entries, std::greater(),
-                           [](const Entry& entry) { return entry.second->volume_ml; });
+  std::ranges::stable_sort(entries, std::greater(), [](const Entry& entry) {
+    return std::pair(entry.second->is_dry_weather == true, entry.second->volume_ml);
+  });
   const std::span largest = std::span(entries).first(std::min(entries.size(), kMaxListedSpillCount));
   std::ranges::stable_sort(largest, {}, [](const Entry& entry) { return entry.second->start_ms; });
   const auto describe_entry = [](const Entry& entry) -> PageJson {

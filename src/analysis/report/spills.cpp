@@ -18,10 +18,6 @@
 namespace stormmesh {
 namespace {
 
-constexpr int64_t kHourMs = 3'600'000;
-// A spill is in dry weather if no more rain than this fell during it and in the 24 hours before.
-constexpr double kMaxDryRainMm = 0.25;
-constexpr int64_t kRainLookbackMs = 24 * kHourMs;
 static_assert(kFlowPeriodMs == kSpillReadingPeriodMs);
 // A reading may be this late, as when a controller misses a sample, and still count as on time.
 constexpr int64_t kReadingSlackMs = 2 * kSamplePeriod.count();
@@ -140,14 +136,16 @@ void insert_interval(UnknownInterval added, std::vector<UnknownInterval>& interv
   intervals.insert(intervals.erase(first, last), added);
 }
 
-// Adds each suspect volume to the first of `intervals` that does not end before its reading.
-void add_suspect_volumes(std::span<const DatedReading> readings, std::span<UnknownInterval> intervals) {
+// Adds each suspect volume of `period` to the first of `intervals` that does not end before its reading.
+void add_suspect_volumes(std::span<const DatedReading> readings, TimeRange period,
+                         std::span<UnknownInterval> intervals) {
   for (const DatedReading& reading : readings) {
     if (const int64_t suspect_ml = get_suspect_volume_ml(reading.stored->volume_ml);
         suspect_ml > 0 && !intervals.empty()) {
-      std::ranges::lower_bound(intervals.first(intervals.size() - 1), reading.time_ms, {},
-                               &UnknownInterval::end_ms)
-          ->suspect_ml += suspect_ml;
+      UnknownInterval& interval = *std::ranges::lower_bound(intervals.first(intervals.size() - 1),
+                                                            reading.time_ms, {}, &UnknownInterval::end_ms);
+      const int64_t time_ms = std::max(interval.start_ms, std::min(reading.time_ms, interval.end_ms) - 1);
+      interval.suspect_ml += period.contains(time_ms) ? suspect_ml : 0;
     }
   }
 }
@@ -156,8 +154,10 @@ void add_suspect_volumes(std::span<const DatedReading> readings, std::span<Unkno
 class SpillBuilder {
  public:
   SpillBuilder(OutfallSpills& outfall, int64_t first_ms, int64_t max_pause_ms,
-               const BootClockSteps& clock_steps_ms)
+               const BootClockSteps& clock_steps_ms, TimeRange period)
       : outfall_(outfall),
+        period_(period),
+        monitored_period_{std::max<int64_t>(period.from_ms, 0), period.to_ms},
         clock_steps_ms_(clock_steps_ms),
         max_pause_ms_(max_pause_ms),
         previous_ms_(std::min<int64_t>(0, first_ms)) {}
@@ -189,8 +189,7 @@ class SpillBuilder {
       add_unknown_step(reading, time_ms);
     }
     if (volume_ml > 0) {
-      add_discharge({start_ms, time_ms, volume_ml, is_watched});
-      outfall_.spills.back().skipped_ms += sum_skipped_ms(stored, time_ms - start_ms);
+      add_discharge({start_ms, time_ms, volume_ml, is_watched, sum_skipped_ms(stored, time_ms - start_ms)});
     }
     if (is_stop && is_open_) {
       outfall_.spills.back().end_ms = std::max(outfall_.spills.back().start_ms, stop_ms);
@@ -198,12 +197,12 @@ class SpillBuilder {
     }
     has_stopped_ |= get_phase(reading) == SpillPhase::kStop;
     is_open_ = is_open_ && is_spilling(reading);
-    monitored_ms_ += is_watched ? std::max<int64_t>(0, time_ms) - std::max<int64_t>(0, previous_ms_) : 0;
+    monitored_ms_ += is_watched ? monitored_period_.compute_overlap_ms(previous_ms_, time_ms) : 0;
     if (reading.amount != previous_.record.amount) {
       const bool is_wrap = get_phase(reading) == SpillPhase::kWrap;
       const Step step_before = last_step_;
       last_step_ = {is_start && is_exact ? start_ms : read_ms_ - (is_wrap ? kSamplePeriod.count() : 0),
-                    monitored_ms_ - (is_watched ? time_ms - start_ms : 0),
+                    monitored_ms_ - (is_watched ? period_.compute_overlap_ms(start_ms, time_ms) : 0),
                     previous_.record.amount,
                     (!is_exact && volume_ml == 0) || is_wrap,
                     is_start && is_exact,
@@ -227,7 +226,11 @@ class SpillBuilder {
   // Call after the last reading.
   void count_last_spill() {
     for (const Discharge& discharge : select_counted_discharges(discharges_, max_pause_ms_)) {
-      outfall_.spills.back().count_12_24 += counter_.count_discharge(discharge.start_ms, discharge.end_ms);
+      count_discharge(discharge.start_ms, discharge.end_ms);
+    }
+    for (const Discharge& discharge : discharges_) {
+      outfall_.spills.back().volume_ml += apportion_to_period(discharge.volume_ml, discharge);
+      outfall_.spills.back().skipped_ms += apportion_to_period(discharge.skipped_ms, discharge);
     }
     discharges_.clear();
   }
@@ -243,6 +246,40 @@ class SpillBuilder {
     bool is_jump = false;
     bool can_be_placeholder = false;  // Of a jump.
   };
+
+  // A stop is dated back, so a discharge may end after its spill. It belongs to a period that has the spill.
+  int64_t clamp_to_last_spill(int64_t time_ms) const {
+    const Spill& spill = outfall_.spills.back();
+    return std::max(spill.start_ms, std::min(time_ms, spill.end_ms - 1));
+  }
+
+  // A block of the 12/24 rule counts in the period of its first discharge.
+  void count_discharge(int64_t start_ms, int64_t end_ms) {
+    for (const int64_t edge_ms : {period_.from_ms, period_.to_ms, INT64_MAX}) {
+      if (edge_ms > start_ms) {
+        const int count = counter_.count_discharge(start_ms, std::min(edge_ms, end_ms));
+        outfall_.spills.back().count_12_24 += period_.contains(clamp_to_last_spill(start_ms)) ? count : 0;
+        if (edge_ms >= end_ms) {
+          return;
+        }
+        start_ms = edge_ms;
+      }
+    }
+  }
+
+  // The period's share of `amount` at an even flow, rounded so that the shares of all periods add up.
+  int64_t apportion_to_period(int64_t amount, const Discharge& discharge) const {
+    const int64_t start_ms = clamp_to_last_spill(discharge.start_ms);
+    const int64_t end_ms = std::max(start_ms + 1, std::min(discharge.end_ms, outfall_.spills.back().end_ms));
+    const auto sum_until = [&](int64_t time_ms) {
+      const int64_t elapsed_ms = std::clamp(time_ms, start_ms, end_ms) - start_ms;
+      return elapsed_ms == end_ms - start_ms
+                 ? amount
+                 : static_cast<int64_t>(static_cast<double>(amount) * static_cast<double>(elapsed_ms) /
+                                        static_cast<double>(end_ms - start_ms));
+    };
+    return sum_until(period_.to_ms) - sum_until(period_.from_ms);
+  }
 
   // By how much the clock was set forward since the previous reading. It leaves out the part that
   // compute_time_corrections has taken off `interval_ms` already.
@@ -269,12 +306,12 @@ class SpillBuilder {
         outfall_.spills.push_back({.start_ms = previous_ms_, .has_volume = false});
       }
       outfall_.spills.back().end_ms = time_ms;
-      outfall_.spills.back().count_12_24 += counter_.count_discharge(previous_ms_, time_ms);
+      count_discharge(previous_ms_, time_ms);
     } else if (is_lower_bound(stored.volume_ml)) {
       insert_interval({previous_ms_, time_ms}, outfall_.unknown_intervals);
     }
     if (is_spill || (is_watched && !is_lower_bound(stored.volume_ml))) {
-      monitored_ms_ += std::max<int64_t>(0, time_ms) - std::max<int64_t>(0, previous_ms_);
+      monitored_ms_ += monitored_period_.compute_overlap_ms(previous_ms_, time_ms);
     }
     is_open_ = is_spill;
     has_stopped_ = true;
@@ -330,13 +367,14 @@ class SpillBuilder {
       spills.push_back({discharge.start_ms});
     }
     spills.back().end_ms = discharge.end_ms;
-    spills.back().volume_ml += discharge.volume_ml;
     discharges_.push_back(discharge);
     is_open_ = true;
     has_stopped_ = false;
   }
 
   OutfallSpills& outfall_;
+  TimeRange period_;
+  TimeRange monitored_period_;
   const BootClockSteps& clock_steps_ms_;
   int64_t max_pause_ms_;
   SpillCounter counter_;
@@ -350,14 +388,19 @@ class SpillBuilder {
   bool has_stopped_ = false;  // A site has logged the stop of the last spill.
 };
 
-std::string format_volume(int64_t volume_ml) { return fmt::format("{:.6f}", volume_ml / 1e6); }
+}  // namespace
 
-std::string format_interval(int64_t start_unix_s, int64_t start_ms, int64_t end_ms) {
+std::string format_spill_volume(int64_t volume_ml) { return fmt::format("{:.6f}", volume_ml / 1e6); }
+
+std::string format_utc_interval(int64_t start_unix_s, int64_t start_ms, int64_t end_ms) {
   return fmt::format("{:%FT%TZ},{:%FT%TZ}", fmt::gmtime(start_unix_s + start_ms / 1000),
                      fmt::gmtime(start_unix_s + end_ms / 1000));
 }
 
-}  // namespace
+// Rounded down, so that 100.0 means no gap at all.
+std::string format_coverage_percent(double fraction) {
+  return fmt::format("{:.1f}", std::floor(1000 * fraction) / 10);
+}
 
 void SpillFinder::add_reading(const StoredRecord& reading, bool is_provisional) {
   are_provisional_.push_back(is_provisional);
@@ -386,7 +429,7 @@ OutfallSpills SpillFinder::finish(const std::optional<RainRecord>& rain) const {
       readings_, [](const StoredRecord& stored) { return get_phase(stored.record) == SpillPhase::kFinal; });
   // Final readings are taken after the storm, while the water stands still.
   OutfallSpills outfall =
-      build_spills(has_final_reading ? kMaxRecordTimeMs : duration_ms_ + kReadingSlackMs, true);
+      build_spills(has_final_reading ? kMaxRecordTimeMs : duration_ms_ + kReadingSlackMs, true, {});
   for (Spill& spill : outfall.spills) {
     if (rain) {
       spill.is_dry_weather =
@@ -399,15 +442,15 @@ OutfallSpills SpillFinder::finish(const std::optional<RainRecord>& rain) const {
   return outfall;
 }
 
-OutfallSpills SpillFinder::finish_deployment(bool is_current) const {
-  OutfallSpills outfall = build_spills(duration_ms_ + kReadingSlackMs, false);
+OutfallSpills SpillFinder::finish_deployment(bool is_current, TimeRange period) const {
+  OutfallSpills outfall = build_spills(duration_ms_ + kReadingSlackMs, false, period);
   if (is_current) {
     outfall.unknown_from_ms.reset();
   }
   return outfall;
 }
 
-OutfallSpills SpillFinder::build_spills(int64_t max_time_ms, bool counts_from_start) const {
+OutfallSpills SpillFinder::build_spills(int64_t max_time_ms, bool counts_from_start, TimeRange period) const {
   OutfallSpills outfall{name_};
   const std::vector<DatedReading> all_readings = merge_site_logs(readings_, max_time_ms);
   std::vector<DatedReading> readings = all_readings;
@@ -416,8 +459,8 @@ OutfallSpills SpillFinder::build_spills(int64_t max_time_ms, bool counts_from_st
   if (!counts_from_start && first_ms > kMaxMeterSilenceMs) {
     outfall.unknown_intervals.push_back({0, std::min(first_ms, duration_ms_)});
   }
-  SpillBuilder builder(outfall, first_ms, estimate_max_pause_ms(readings_), clock_steps_ms_);
-  for (int64_t previous_ms = INT64_MIN; const DatedReading& reading : all_readings) {
+  SpillBuilder builder(outfall, first_ms, estimate_max_pause_ms(readings_), clock_steps_ms_, period);
+  for (int64_t previous_ms = -kMaxRecordTimeMs; const DatedReading& reading : all_readings) {
     // A stop is dated back, to the sample after the end of its spill.
     const int64_t start_ms =
         std::min(std::exchange(previous_ms, reading.time_ms), reading.time_ms - kSamplePeriod.count());
@@ -433,9 +476,9 @@ OutfallSpills SpillFinder::build_spills(int64_t max_time_ms, bool counts_from_st
     insert_interval({std::min(start_ms, duration_ms_), std::min(end_ms, duration_ms_)},
                     outfall.unknown_intervals);
   }
-  add_suspect_volumes(all_readings, outfall.unknown_intervals);
-  outfall.coverage_fraction =
-      static_cast<double>(builder.get_monitored_ms()) / static_cast<double>(duration_ms_);
+  add_suspect_volumes(all_readings, period, outfall.unknown_intervals);
+  outfall.coverage_fraction = static_cast<double>(builder.get_monitored_ms()) /
+                              static_cast<double>(period.compute_overlap_ms(0, duration_ms_));
   outfall.unknown_from_ms = builder.get_time_ms();
   return outfall;
 }
@@ -445,25 +488,27 @@ std::string format_spills_csv(std::span<const OutfallSpills> outfalls, int64_t s
   std::string text = fmt::format(
       "outfall,start_utc,end_utc,duration_s,volume_m3,count_12_24,dry_weather,coverage_percent,suspect_"
       "volume_m3{}\n",
-      is_deployment ? ",provisional" : "");
+      is_deployment ? ",rain_mm,provisional" : "");
   for (const OutfallSpills& outfall : outfalls) {
     const std::string name = escape_csv_field(outfall.name);
-    // Rounded down, so that 100.0 means no gap at all.
-    const double coverage_percent = std::floor(1000 * outfall.coverage_fraction) / 10;
+    const std::string coverage_percent = format_coverage_percent(outfall.coverage_fraction);
     std::multimap<int64_t, std::string> rows;
     const auto add_row = [&](int64_t start_ms, int64_t end_ms, const std::string& fields,
-                             int64_t suspect_ml = 0) {
+                             int64_t suspect_ml = 0, std::optional<double> rain_mm = {}) {
       rows.emplace(
           start_ms,
-          fmt::format("{},{},{},{:.1f},{}{}\n", name, format_interval(start_unix_s, start_ms, end_ms), fields,
-                      coverage_percent, suspect_ml > 0 ? format_volume(suspect_ml) : "",
-                      is_deployment ? fmt::format(",{}", end_ms >= outfall.provisional_from_ms) : ""));
+          fmt::format("{},{},{},{},{}{}\n", name, format_utc_interval(start_unix_s, start_ms, end_ms), fields,
+                      coverage_percent, suspect_ml > 0 ? format_spill_volume(suspect_ml) : "",
+                      is_deployment ? fmt::format(",{},{}", rain_mm ? fmt::format("{:.2f}", *rain_mm) : "",
+                                                  end_ms >= outfall.provisional_from_ms)
+                                    : ""));
     };
     for (const Spill& spill : outfall.spills) {
       add_row(spill.start_ms, spill.end_ms,
               fmt::format("{},{},{},{}", spill.get_duration_ms() / 1000,
-                          spill.has_volume ? format_volume(spill.volume_ml) : "", spill.count_12_24,
-                          spill.is_dry_weather ? fmt::to_string(*spill.is_dry_weather) : ""));
+                          spill.has_volume ? format_spill_volume(spill.volume_ml) : "", spill.count_12_24,
+                          spill.is_dry_weather ? fmt::to_string(*spill.is_dry_weather) : ""),
+              0, spill.rain_mm);
     }
     for (const UnknownInterval& interval : outfall.unknown_intervals) {
       add_row(interval.start_ms, interval.end_ms, ",,,", interval.suspect_ml);

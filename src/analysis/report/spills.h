@@ -16,6 +16,10 @@
 
 namespace stormmesh {
 
+// A spill is in dry weather if no more rain than this fell during it and in the 24 hours before.
+inline constexpr double kMaxDryRainMm = 0.25;
+inline constexpr int64_t kRainLookbackMs = kDayLengthMs;
+
 struct Spill {
   int64_t start_ms = 0;
   int64_t end_ms = 0;
@@ -23,7 +27,8 @@ struct Spill {
   int count_12_24 = 0;                 // What this spill adds to its outfall's count.
   std::optional<bool> is_dry_weather;  // Empty without a record of rain.
   bool has_volume = true;              // False if only a level shows it.
-  int64_t skipped_ms = 0;  // By which its site's clock was set forward between its start and its end.
+  int64_t skipped_ms = 0;         // By which its site's clock was set forward between its start and its end.
+  std::optional<double> rain_mm;  // In a deployment: the most that a gauge recorded for `is_dry_weather`.
 
   int64_t get_duration_ms() const { return end_ms - start_ms - skipped_ms; }
 };
@@ -64,11 +69,12 @@ class SpillFinder {
   // For a run, in which the meter counts from the start and a final reading ends the record.
   OutfallSpills finish(const std::optional<RainRecord>& rain) const;
   // For a deployment, in which an outfall can spill before its first reading and after its last. `is_current`
-  // says that a spill since the last reading would have been reported.
-  OutfallSpills finish_deployment(bool is_current) const;
+  // says that a spill since the last reading would have been reported. Volumes, counts and coverage are those
+  // of `period`, and the times are not clipped to it.
+  OutfallSpills finish_deployment(bool is_current, TimeRange period = {}) const;
 
  private:
-  OutfallSpills build_spills(int64_t max_time_ms, bool counts_from_start) const;
+  OutfallSpills build_spills(int64_t max_time_ms, bool counts_from_start, TimeRange period) const;
 
   std::string name_;
   int64_t duration_ms_;
@@ -77,7 +83,12 @@ class SpillFinder {
   std::vector<bool> are_provisional_;  // For each of `readings_`.
 };
 
-// A deployment's table has the last column `provisional`.
+// The fields of spills.csv.
+std::string format_spill_volume(int64_t volume_ml);
+std::string format_utc_interval(int64_t start_unix_s, int64_t start_ms, int64_t end_ms);
+std::string format_coverage_percent(double fraction);
+
+// A deployment's table has the last columns `rain_mm` and `provisional`.
 std::string format_spills_csv(std::span<const OutfallSpills> outfalls, int64_t start_unix_s,
                               int64_t duration_ms, bool is_deployment = false);
 

@@ -6,7 +6,7 @@
 
 namespace stormmesh {
 
-PageJson describe_log_verification(const HistorianReader& reader, int64_t start_ms) {
+PageJson describe_log_verification(const HistorianReader& reader, int64_t start_ms, TimeRange period) {
   struct SiteCounts {
     int64_t unverified_end_count = 0;
     int64_t lost_end_count = 0;
@@ -14,14 +14,15 @@ PageJson describe_log_verification(const HistorianReader& reader, int64_t start_
     int64_t last_ms = INT64_MIN;
   };
   std::map<std::string, SiteCounts> counts_by_site;
-  for (const EpochEnd& end : read_epoch_ends(reader.get_database())) {
+  const LogVerification verification = read_log_verification(reader.get_database(), period);
+  for (const EpochEnd& end : verification.epoch_ends) {
     if (end.state == "unverified" || end.state == "lost") {
       SiteCounts& counts = counts_by_site[end.site];
       ++(end.state == "lost" ? counts.lost_end_count : counts.unverified_end_count);
       counts.last_ms = std::max(counts.last_ms, end.time_ms);
     }
   }
-  for (const UnverifiedRange& range : read_unverified_ranges(reader.get_database())) {
+  for (const UnverifiedRange& range : verification.unverified_ranges) {
     SiteCounts& counts = counts_by_site[range.site];
     counts.unverified_row_count += range.row_count;
     counts.last_ms = std::max(counts.last_ms, range.last_ms);

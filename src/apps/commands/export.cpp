@@ -6,6 +6,7 @@
 
 #include "analysis/report/run_city.h"
 #include "apps/commands/commands.h"
+#include "apps/commands/period_arguments.h"
 #include "platform/support/input_error.h"
 
 namespace stormmesh {
@@ -16,10 +17,12 @@ struct ExportArguments {
   std::filesystem::path scenario_path;
   std::string format = "csv";
   std::string crs;
+  PeriodOptions period;
 };
 
 std::vector<std::filesystem::path> export_run(const ExportArguments& arguments) {
   const std::filesystem::path& directory = arguments.run_directory;
+  refuse_period_of_run(arguments.period);
   RunDescription run = read_run_description(directory);
   const RunDirectory lock(directory);
   if (!exists(directory / kSummaryFileName)) {
@@ -42,8 +45,9 @@ std::vector<std::filesystem::path> export_deployment(const ExportArguments& argu
   if (!arguments.scenario_path.empty()) {
     deployment.get_record().scenario = arguments.scenario_path;
   }
-  return arguments.format == "csv" ? export_deployment_csv(deployment)
-                                   : export_deployment_geojson(deployment, arguments.crs);
+  const TimeRange period = parse_period(arguments.period, deployment.get_record().calendar);
+  return arguments.format == "csv" ? export_deployment_csv(deployment, period)
+                                   : export_deployment_geojson(deployment, arguments.crs, period);
 }
 
 }  // namespace
@@ -60,6 +64,7 @@ void add_export_command(CLI::App& app) {
   command.add_option("--crs", arguments->crs,
                      "The model's coordinate system, such as EPSG:25832, for GeoJSON");
   command.add_option("--scenario", arguments->scenario_path, "The run's scenario, if it has moved");
+  add_period_options(command, arguments->period);
   command.callback([arguments] {
     for (const std::filesystem::path& path : Deployment::is_deployment(arguments->run_directory)
                                                  ? export_deployment(*arguments)

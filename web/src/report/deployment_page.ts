@@ -24,6 +24,7 @@ import {
 } from "../permits";
 import { SortableTable } from "../sortable_table";
 import { formatTime, setTimeOrigin } from "../time";
+import { createRainSection } from "./recorded_rain";
 import { createSpillSection } from "./spills";
 
 function createPermitSection({
@@ -97,7 +98,9 @@ function createSiteSection({ sites, log_verification }: DeploymentReportData): H
     "Sites",
     createCard(
       "What each site has logged",
-      createNote("A proposal is a command that a site in shadow mode logged and did not send."),
+      createNote(
+        "Modes and alarms are the present ones, and the rest is of the period. A proposal is a command that a site in shadow mode logged and did not send.",
+      ),
       createTable("figures deployed-sites", header, rows),
     ),
     createVerificationCard(log_verification, formatAsText),
@@ -108,6 +111,7 @@ export function mountDeploymentReport(data: DeploymentReportData): void {
   setTimeOrigin(data.start_unix_s);
   mountPage(`deployment · ${formatTime(0)} to ${formatTime(data.duration_s)} UTC`).append(
     createSpillSection(data, formatAsText),
+    createRainSection(data.rain),
     createPermitSection(data),
     createSiteSection(data),
     createGlossary(["Site", "Rain permit", "Revoking rain", "Historian", "12/24 count", "Coverage"]),

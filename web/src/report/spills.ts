@@ -13,12 +13,8 @@ function createLoggedSpillCard(
 ): HTMLElement {
   const rows = logged_spills.map((outfall) => {
     // Without the final reading, the logged values are only lower bounds.
-    const qualifyValue = (value: string) =>
-      outfall.is_complete
-        ? value
-        : outfall.volume_ml > 0 || outfall.duration_s > 0
-          ? `at least ${value}`
-          : "unknown";
+    const qualifyValue = (value: string, isComplete = outfall.is_complete) =>
+      isComplete ? value : outfall.volume_ml > 0 || outfall.duration_s > 0 ? `at least ${value}` : "unknown";
     return [
       linkNode(outfall.name),
       formatLoggedVolume(
@@ -28,8 +24,14 @@ function createLoggedSpillCard(
       ) + (outfall.is_provisional ? "; provisional" : ""),
       qualifyValue(formatDuration(outfall.duration_s)),
       qualifyValue(formatNumber(outfall.count_12_24)),
-      outfall.dry_weather_count === null ? "unknown" : qualifyValue(formatNumber(outfall.dry_weather_count)),
+      outfall.dry_weather_count === null
+        ? "unknown"
+        : qualifyValue(
+            formatNumber(outfall.dry_weather_count),
+            outfall.is_complete && outfall.unknown_weather_count === 0,
+          ),
       formatPercent(Math.floor(1000 * outfall.coverage_fraction) / 1000, 1),
+      qualifyValue(formatNumber(outfall.spill_count)),
     ];
   });
   return createCard(
@@ -40,7 +42,7 @@ function createLoggedSpillCard(
     ),
     createTable(
       "figures logged-spills",
-      ["Outfall", "Volume, m³", "Duration", "12/24 count", "Dry-weather spills", "Coverage"],
+      ["Outfall", "Volume, m³", "Duration", "12/24 count", "Dry-weather spills", "Coverage", "Discharges"],
       rows,
     ),
   );
@@ -85,7 +87,7 @@ function createSingleSpillCard(
   );
   const notes = [
     spills.length < spill_count
-      ? `The ${formatNumber(spills.length)} largest of ${formatNumber(spill_count)}. spills.csv lists them all.`
+      ? `The ${formatNumber(spills.length)} largest of ${formatNumber(spill_count)}, with those in dry weather first. spills.csv lists them all.`
       : `${formatNumber(spill_count)} logged, as in spills.csv.`,
     logged_spills.every(({ is_complete }) => is_complete)
       ? ""

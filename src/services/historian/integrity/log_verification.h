@@ -28,9 +28,12 @@ struct UnverifiedRange {
   int64_t last_ms = 0;
 };
 
-// By site and epoch.
-std::vector<EpochEnd> read_epoch_ends(Database& database);
-// By view and site.
-std::vector<UnverifiedRange> read_unverified_ranges(Database& database);
+struct LogVerification {
+  std::vector<EpochEnd> epoch_ends;                // By site and epoch.
+  std::vector<UnverifiedRange> unverified_ranges;  // By view and site.
+};
+
+// What those views have in `period`. A query of the views themselves would read the whole history.
+LogVerification read_log_verification(Database& database, TimeRange period);
 
 }  // namespace stormmesh

@@ -1,0 +1,124 @@
+#include "analysis/report/deployment_history.h"
+
+#include <fmt/chrono.h>
+
+#include <algorithm>
+
+#include "analysis/report/period_spills.h"
+#include "core/controller/event_log/spill_readings.h"
+#include "operations/deployment/store_check.h"
+#include "platform/support/input_error.h"
+
+namespace stormmesh {
+namespace {
+
+// A historian commits every few seconds of real time.
+constexpr double kMaxRealHeartbeatAgeMs = 10'000;
+
+// INT64_MAX without any record. Only a period without a start is worth a search of every boot.
+int64_t find_first_record_ms(const HistorianReader& reader, size_t site_count, bool reads_all_boots) {
+  int64_t first_ms = INT64_MAX;
+  const auto add_record = [&](const StoredRecord& stored) {
+    first_ms = std::min(first_ms, stored.record.time_ms);
+  };
+  if (reads_all_boots) {
+    reader.scan_records_of_kind(RecordKind::kBoot, add_record);
+  }
+  for (size_t site = 0; site < site_count; ++site) {
+    for (const RecordRow& row : reader.get_database().get_records().read_rows_after(site, {}, 1)) {
+      if (!row.is_damaged()) {
+        add_record(row.stored);
+      }
+    }
+  }
+  return first_ms;
+}
+
+}  // namespace
+
+DeploymentHistory::DeploymentHistory(const Deployment& deployment, const PeriodOptions& options)
+    : DeploymentHistory(load_checked_store_location(deployment), deployment.get_record().calendar,
+                        parse_period(options, deployment.get_record().calendar)) {}
+
+DeploymentHistory::DeploymentHistory(const StoreLocation& location, const Calendar& calendar,
+                                     TimeRange period)
+    : reader_(location) {
+  reader_.begin_snapshot();
+  catalogue_ = reader_.read_catalogue();
+  const int64_t first_ms = find_first_record_ms(reader_, catalogue_.size(), period.from_ms == INT64_MIN);
+  if (first_ms == INT64_MAX) {
+    throw InputError(fmt::format("{}: the historian has no records yet",
+                                 reader_.get_database().get_connection().get_name()));
+  }
+  first_ms_ = first_ms - first_ms % kIdleReadingPeriodMs;
+  const int64_t heartbeat_ms = reader_.read_completeness().heartbeat_ms;
+  // This machine's clock may be behind the historian's.
+  now_ms_ = std::max({first_ms + 1, calendar.read_wall_ms(), heartbeat_ms});
+  is_historian_running_ =
+      now_ms_ - heartbeat_ms <= kReportingDelayMs ||
+      static_cast<double>(now_ms_ - heartbeat_ms) <= kMaxRealHeartbeatAgeMs * calendar.clock_speed;
+  period_ = {period.from_ms == INT64_MIN ? first_ms_ : period.from_ms, std::min(period.to_ms, now_ms_)};
+  record_period_ = {period.from_ms, period.to_ms < now_ms_ ? period.to_ms : INT64_MAX};
+  if (period_.from_ms >= now_ms_ || period_.to_ms <= first_ms_) {
+    const auto get_time = [&](int64_t time_ms) {
+      return fmt::gmtime(calendar.start_unix_s + time_ms / 1000);
+    };
+    throw InputError(
+        fmt::format("the period lies outside the deployment's history, which is from {:%FT%TZ} to {:%FT%TZ}",
+                    get_time(first_ms_), get_time(now_ms_)));
+  }
+}
+
+std::vector<OutfallSpills> DeploymentHistory::read_spills() const {
+  const std::vector<SiteStatus> statuses = reader_.read_statuses();
+  const std::vector<std::vector<MeterLedger>> ledgers = reader_.read_ledgers();
+  const std::vector<ClockStep> clock_steps = read_clock_steps(reader_.get_database());
+  const SpillSource source{reader_, statuses, clock_steps, first_ms_, now_ms_};
+  std::vector<OutfallSpills> outfalls;
+  for (const SpillTotal& total :
+       list_spill_totals(catalogue_, ledgers, statuses, now_ms_, read_latest_boots(reader_, ledgers))) {
+    if (total.is_river) {
+      const TotaliserId first = total.totalisers.front();
+      const int64_t age_ms = now_ms_ - ledgers[total.newest.site][total.newest.index].state.time_ms;
+      const bool is_current = (is_historian_running_ && total.is_current()) || total.has_ended ||
+                              (total.has_reading && age_ms <= kReportingDelayMs);
+      outfalls.push_back(read_outfall_spills(source, catalogue_[first.site].totalisers[first.index].node,
+                                             total, is_current, record_period_));
+    }
+  }
+  classify_weather(outfalls);
+  for (OutfallSpills& outfall : outfalls) {
+    clip_spills(outfall, record_period_, period_.from_ms);
+  }
+  std::ranges::stable_sort(outfalls, {}, &OutfallSpills::name);
+  return outfalls;
+}
+
+// By the whole spill, so that both parts of one that crosses an end of the period agree.
+void DeploymentHistory::classify_weather(std::span<OutfallSpills> outfalls) const {
+  std::vector<Spill*> spills;
+  TimeRange extent{INT64_MAX, INT64_MIN};
+  for (OutfallSpills& outfall : outfalls) {
+    for (Spill& spill : outfall.spills) {
+      if (spill.end_ms >= record_period_.from_ms && spill.start_ms < record_period_.to_ms) {
+        spills.push_back(&spill);
+        extent = {std::min(extent.from_ms, spill.start_ms - kRainLookbackMs),
+                  std::max(extent.to_ms, spill.end_ms)};
+      }
+    }
+  }
+  const std::vector<GaugeRain> gauges = spills.empty() ? std::vector<GaugeRain>{} : read_rain(extent);
+  for (Spill* spill : spills) {
+    const TimeRange window{spill->start_ms - kRainLookbackMs, spill->end_ms};
+    for (const GaugeRain& gauge : gauges) {
+      spill->rain_mm = std::max(spill->rain_mm.value_or(0), gauge.sum_rain(window).depth_mm);
+    }
+    if (spill->rain_mm > kMaxDryRainMm) {
+      spill->is_dry_weather = false;
+    } else if (is_rain_observed(gauges, window)) {
+      spill->is_dry_weather = true;
+    }
+  }
+}
+
+}  // namespace stormmesh

@@ -1,0 +1,103 @@
+#include "analysis/report/recorded_rain.h"
+
+#include <algorithm>
+
+#include "core/protocol/rain_log.h"
+
+namespace stormmesh {
+namespace {
+
+// A gauge logs at the full minute after a tip, and otherwise at each full hour. A missed sample delays that.
+constexpr int64_t kTipPeriodMs = 60'000;
+constexpr int64_t kMaxRecordPeriodMs = kHourLengthMs + kTipPeriodMs;
+
+// A clock that was set back gives intervals without a length, so that no rain is lost.
+void append_intervals(const std::optional<Record>& previous, const Record& record, int64_t origin_ms,
+                      std::vector<GaugeInterval>& intervals) {
+  int64_t start_ms = intervals.empty() ? origin_ms : intervals.back().end_ms;
+  const int64_t end_ms = std::max(start_ms, record.time_ms);
+  const bool is_same_boot = previous && previous->key.epoch == record.key.epoch;
+  const int64_t depth_um = is_same_boot ? record.amount - previous->amount : previous ? record.amount : 0;
+  const bool is_complete = is_same_boot && RainCoverage{record.detail} == RainCoverage::kComplete &&
+                           record.time_ms - previous->time_ms <= kMaxRecordPeriodMs;
+  // A boot logs its first record within a minute, and any later one follows its tips as soon.
+  if (depth_um > 0 && (is_complete || !is_same_boot) && end_ms - start_ms > kTipPeriodMs) {
+    intervals.push_back({start_ms, end_ms - kTipPeriodMs, 0, is_complete});
+    start_ms = end_ms - kTipPeriodMs;
+  }
+  intervals.push_back(
+      {start_ms, end_ms, static_cast<double>(std::max<int64_t>(depth_um, 0)) / 1000, is_complete});
+}
+
+GaugeInterval clip_interval(const GaugeInterval& interval, TimeRange period) {
+  const int64_t length_ms = interval.end_ms - interval.start_ms;
+  const int64_t overlap_ms = period.compute_overlap_ms(interval.start_ms, interval.end_ms);
+  return {period.clamp_ms(interval.start_ms), period.clamp_ms(interval.end_ms),
+          overlap_ms == length_ms
+              ? interval.depth_mm
+              : interval.depth_mm * static_cast<double>(overlap_ms) / static_cast<double>(length_ms),
+          interval.is_complete};
+}
+
+}  // namespace
+
+std::span<const GaugeInterval> GaugeRain::select_intervals(TimeRange period) const {
+  const auto first = std::ranges::partition_point(intervals, [&](const GaugeInterval& interval) {
+    return interval.end_ms <= period.from_ms && interval.start_ms < period.from_ms;
+  });
+  return {first,
+          std::ranges::lower_bound(first, intervals.end(), period.to_ms, {}, &GaugeInterval::start_ms)};
+}
+
+RainTotal GaugeRain::sum_rain(TimeRange period) const {
+  RainTotal total;
+  for (const GaugeInterval& interval : select_intervals(period)) {
+    const GaugeInterval part = clip_interval(interval, period);
+    total.depth_mm += part.depth_mm;
+    total.complete_ms += part.is_complete ? part.end_ms - part.start_ms : 0;
+  }
+  return total;
+}
+
+std::vector<GaugeRain> read_recorded_rain(Database& database, TimeRange period) {
+  const TimeRange context{period.from_ms - kDayLengthMs, period.to_ms + kDayLengthMs};
+  std::vector<GaugeRain> gauges;
+  std::optional<Record> previous;
+  database.scan_records({.kind = RecordKind::kRain, .period = context}, [&](const StoredRecord& stored) {
+    if (gauges.empty() || gauges.back().site != stored.site) {
+      gauges.push_back({stored.site});
+      previous.reset();
+    }
+    append_intervals(previous, stored.record, context.from_ms, gauges.back().intervals);
+    previous = stored.record;
+  });
+  for (GaugeRain& gauge : gauges) {
+    gauge.intervals.push_back({gauge.intervals.back().end_ms, context.to_ms});
+    std::vector<GaugeInterval> clipped;
+    for (const GaugeInterval& interval : gauge.select_intervals(period)) {
+      clipped.push_back(clip_interval(interval, period));
+    }
+    gauge.intervals = std::move(clipped);
+  }
+  return gauges;
+}
+
+bool is_rain_observed(std::span<const GaugeRain> gauges, TimeRange period) {
+  std::vector<std::pair<int64_t, int64_t>> complete_ranges;
+  for (const GaugeRain& gauge : gauges) {
+    for (const GaugeInterval& interval : gauge.select_intervals(period)) {
+      if (interval.is_complete) {
+        complete_ranges.emplace_back(interval.start_ms, interval.end_ms);
+      }
+    }
+  }
+  std::ranges::sort(complete_ranges);
+  int64_t observed_until_ms = period.from_ms;
+  for (const auto& [start_ms, end_ms] : complete_ranges) {
+    observed_until_ms =
+        start_ms <= observed_until_ms ? std::max(observed_until_ms, end_ms) : observed_until_ms;
+  }
+  return observed_until_ms >= period.to_ms;
+}
+
+}  // namespace stormmesh

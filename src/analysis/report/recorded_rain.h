@@ -1,0 +1,42 @@
+// The rain that a deployment's gauges have logged.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "services/historian/store/database.h"
+
+namespace stormmesh {
+
+// The rain is taken to fall evenly in it.
+struct GaugeInterval {
+  int64_t start_ms = 0;
+  int64_t end_ms = 0;
+  double depth_mm = 0;
+  bool is_complete = false;  // Otherwise `depth_mm` is a lower bound.
+};
+
+struct RainTotal {
+  double depth_mm = 0;
+  int64_t complete_ms = 0;
+};
+
+struct GaugeRain {
+  SiteIndex site = 0;
+  std::vector<GaugeInterval> intervals;  // Ascending and contiguous.
+
+  // Those that overlap `period`, whole.
+  std::span<const GaugeInterval> select_intervals(TimeRange period) const;
+  RainTotal sum_rain(TimeRange period) const;
+};
+
+// By site, for each gauge with a record in or near `period`, whose ends must be finite. The intervals cover
+// it exactly.
+std::vector<GaugeRain> read_recorded_rain(Database& database, TimeRange period);
+
+// Whether at each instant of `period` at least one gauge was counting.
+bool is_rain_observed(std::span<const GaugeRain> gauges, TimeRange period);
+
+}  // namespace stormmesh

@@ -1,0 +1,116 @@
+#include "analysis/report/spill_return.h"
+
+#include <fmt/chrono.h>
+
+#include <cmath>
+
+#include "analysis/report/spill_summary.h"
+#include "platform/support/csv_field.h"
+
+namespace stormmesh {
+namespace {
+
+// The parts of `period` that lie in one UTC day each.
+std::vector<TimeRange> list_days(TimeRange period, int64_t start_unix_s) {
+  std::vector<TimeRange> days;
+  for (int64_t from_ms = period.from_ms; from_ms < period.to_ms; from_ms = days.back().to_ms) {
+    const int64_t elapsed_ms = ((start_unix_s * 1000 + from_ms) % kDayLengthMs + kDayLengthMs) % kDayLengthMs;
+    days.push_back({from_ms, std::min(from_ms - elapsed_ms + kDayLengthMs, period.to_ms)});
+  }
+  return days;
+}
+
+struct RainSummary {
+  double depth_mm = 0;
+  double max_depth_mm = 0;
+  double coverage_fraction = 0;
+};
+
+// The gauges' means, and the wettest one's depth.
+RainSummary summarise_rain(std::span<const GaugeRain> gauges, TimeRange period) {
+  RainSummary summary;
+  int64_t complete_ms = 0;
+  for (const GaugeRain& gauge : gauges) {
+    const RainTotal total = gauge.sum_rain(period);
+    summary.depth_mm += total.depth_mm / static_cast<double>(gauges.size());
+    summary.max_depth_mm = std::max(summary.max_depth_mm, total.depth_mm);
+    complete_ms += total.complete_ms;
+  }
+  summary.coverage_fraction =
+      gauges.empty() ? 0
+                     : static_cast<double>(complete_ms) /
+                           static_cast<double>((period.to_ms - period.from_ms) * std::ssize(gauges));
+  return summary;
+}
+
+// Silence never reads as no rain.
+bool is_rain_unknown(const RainSummary& rain) { return rain.depth_mm == 0 && rain.coverage_fraction == 0; }
+
+std::string format_rain_fields(const RainSummary& rain) {
+  return fmt::format("{},{}", is_rain_unknown(rain) ? "" : fmt::format("{:.2f}", rain.depth_mm),
+                     format_coverage_percent(rain.coverage_fraction));
+}
+
+PageJson describe_rain_summary(const RainSummary& rain) {
+  const auto describe_depth = [&](double depth_mm) {
+    return is_rain_unknown(rain) ? PageJson() : PageJson(std::round(100 * depth_mm) / 100);
+  };
+  return {{"depth_mm", describe_depth(rain.depth_mm)},
+          {"max_depth_mm", describe_depth(rain.max_depth_mm)},
+          {"coverage_fraction", rain.coverage_fraction}};
+}
+
+}  // namespace
+
+std::string SpillReturn::format_outfalls_csv() const {
+  std::string text =
+      "outfall,from_utc,to_utc,spill_count,duration_s,count_12_24,dry_weather_count,unknown_weather_count,"
+      "volume_m3,suspect_volume_m3,coverage_percent,complete,provisional,rain_mm,rain_coverage_percent\n";
+  const std::string rain = format_rain_fields(summarise_rain(gauges, period));
+  for (const OutfallSpills& outfall : outfalls) {
+    const SpillSummary summary = summarise_spills(outfall);
+    // Silence never reads as no spill.
+    const bool is_unknown = outfall.spills.empty() && outfall.coverage_fraction == 0 && !summary.is_complete;
+    const std::string counts =
+        is_unknown
+            ? ",,,,"
+            : fmt::format("{},{},{},{},{}", outfall.spills.size(), summary.duration_ms / 1000,
+                          summary.count_12_24, summary.dry_weather_count, summary.unknown_weather_count);
+    text += fmt::format("{},{},{},{},{},{},{},{},{}\n", escape_csv_field(outfall.name),
+                        format_utc_interval(start_unix_s, period.from_ms, period.to_ms), counts,
+                        is_unknown || !summary.has_every_volume ? "" : format_spill_volume(summary.volume_ml),
+                        format_spill_volume(summary.suspect_ml),
+                        format_coverage_percent(outfall.coverage_fraction), summary.is_complete,
+                        summary.is_provisional, rain);
+  }
+  return text;
+}
+
+std::string SpillReturn::format_rain_csv() const {
+  std::string text = "site,from_utc,to_utc,rain_mm,coverage_percent\n";
+  for (const GaugeRain& gauge : gauges) {
+    for (const TimeRange day : list_days(period, start_unix_s)) {
+      text += fmt::format("{},{},{}\n", escape_csv_field(catalogue.at(gauge.site).name),
+                          format_utc_interval(start_unix_s, day.from_ms, day.to_ms),
+                          format_rain_fields(summarise_rain({&gauge, 1}, day)));
+    }
+  }
+  return text;
+}
+
+PageJson SpillReturn::describe_rain() const {
+  const auto describe_gauge = [&](const GaugeRain& gauge) {
+    PageJson json = describe_rain_summary(summarise_rain({&gauge, 1}, period));
+    json["site"] = catalogue.at(gauge.site).name;
+    return json;
+  };
+  const auto describe_day = [&](TimeRange day) {
+    PageJson json = describe_rain_summary(summarise_rain(gauges, day));
+    json["start_s"] = (day.from_ms - period.from_ms) / 1000;
+    return json;
+  };
+  return {{"gauges", describe_each(gauges, describe_gauge)},
+          {"days", describe_each(list_days(period, start_unix_s), describe_day)}};
+}
+
+}  // namespace stormmesh

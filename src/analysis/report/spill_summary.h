@@ -1,0 +1,40 @@
+// The totals of one outfall's spills, as the page and the return show them.
+#pragma once
+
+#include <algorithm>
+
+#include "analysis/report/spills.h"
+
+namespace stormmesh {
+
+struct SpillSummary {
+  int64_t volume_ml = 0;
+  int64_t suspect_ml = 0;
+  int64_t duration_ms = 0;
+  int count_12_24 = 0;
+  int dry_weather_count = 0;
+  int unknown_weather_count = 0;
+  bool has_every_volume = true;
+  bool is_complete = true;  // No interval is unknown.
+  bool is_provisional = false;
+};
+
+inline SpillSummary summarise_spills(const OutfallSpills& outfall) {
+  SpillSummary summary{.is_complete = !outfall.unknown_from_ms && outfall.unknown_intervals.empty()};
+  for (const UnknownInterval& interval : outfall.unknown_intervals) {
+    summary.suspect_ml += interval.suspect_ml;
+    summary.is_provisional |= interval.end_ms >= outfall.provisional_from_ms;
+  }
+  for (const Spill& spill : outfall.spills) {
+    summary.volume_ml += spill.volume_ml;
+    summary.duration_ms += spill.get_duration_ms();
+    summary.count_12_24 += spill.count_12_24;
+    summary.dry_weather_count += spill.is_dry_weather.value_or(false) ? 1 : 0;
+    summary.unknown_weather_count += spill.is_dry_weather ? 0 : 1;
+    summary.has_every_volume &= spill.has_volume;
+    summary.is_provisional |= spill.end_ms >= outfall.provisional_from_ms;
+  }
+  return summary;
+}
+
+}  // namespace stormmesh
