@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+import waking
 from evaluation.rain_record import read_rain_record, spread_rain
 from permits import run_benchmark
 
@@ -37,3 +38,14 @@ def test_extremes_report_the_flooding_of_each_setting(record_path: Path, tmp_pat
     assert [name for name, _ in rows] == [f"{years} years, {setting}" for setting in
                                           ("defaults", "third-of-gauges") for years in (30, 100)]
     assert 0 < int(rows[0][1].replace(",", "")) < int(rows[1][1].replace(",", ""))
+
+
+def test_waking_reports_a_mesh_that_rests_beside_one_that_does_not(
+        record_path: Path, tmp_path: Path, capsys: pytest.CaptureFixture[str]) -> None:
+    waking.run_benchmark(["--seeds", "1", "--sites", "30", "--jobs", "2", "--failures", "no-gauges", "--rain",
+                          str(record_path), "--work-directory", str(tmp_path),
+                          "--program", os.environ["STORMMESH_PROGRAM"]])
+    rows = dict(re.findall(r"(.*): 1 runs save ([-\d,]+) of .*; 0 break", capsys.readouterr().out))
+    assert list(rows) == [f"{storm}, no-gauges, {setting}" for storm in ("moderate", "cloudburst")
+                          for setting in ("rests", "awake")]
+    assert rows["cloudburst, no-gauges, rests"] != rows["cloudburst, no-gauges, awake"]

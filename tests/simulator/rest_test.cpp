@@ -82,6 +82,20 @@ TEST(Rest, WithDeadGaugesTheLevelsWakeTheMeshAndItSavesAsMuch) {
   EXPECT_GT(passive_ml - run.get_spill_ml(), (passive_ml - awake_run.get_spill_ml()) * 95 / 100);
 }
 
+TEST(Rest, LevelGaugesThatHaveDriftedDownwardStillWakeTheMesh) {
+  const SimulatedRun run(
+      make_dry_spell(format_fault("rain_gauge_dead", 0, 5 * 3600, "fraction = 1") +
+                         format_fault("sensor_drift", 0, 5 * 3600, "fraction = 1", "-0.05"),
+                     5, 15));
+  const std::vector<StoredRecord> records = run.read_records();
+  int64_t first_spill_ms = 5 * kHourMs;
+  for (const StoredRecord& stored : records) {
+    first_spill_ms = stored.volume_ml > 0 ? std::min(first_spill_ms, stored.record.time_ms) : first_spill_ms;
+  }
+  // The spill itself is a cause after 5 minutes.
+  EXPECT_THAT(list_transitions_ms(run, false), testing::Contains(testing::Lt(first_spill_ms + 200'000)));
+}
+
 TEST(Rest, ABlockageInDryWeatherWakesTheMesh) {
   const SimulatedRun run(make_dry_spell(format_order("override", "setting = 0\nfor_s = 28800"), 9));
   run.expect_recovery();

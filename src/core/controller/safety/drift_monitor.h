@@ -64,6 +64,8 @@ class DriftMonitor {
   int64_t get_next_check_ms() const {
     return inlet_.is_at_zero() || outlet_.is_at_zero() ? kNeverMs : next_check_ms_;
   }
+  // Whether the checks so far count toward a verdict of upward drift.
+  bool has_high_reading() const { return high_count_ > 0; }
   // Until the readings are back at their dry-weather levels.
   bool has_drifted() const { return reads_high_ || reads_low_; }
   // For a run of zeros that began between two checks.
