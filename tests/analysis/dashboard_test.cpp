@@ -3,6 +3,9 @@
 
 #include <gmock/gmock.h>
 
+#include <atomic>
+#include <thread>
+
 #include "common/files.h"
 #include "common/postgres_server.h"
 #include "common/small_city.h"
@@ -67,13 +70,17 @@ struct TestSource final : WatchSource {
   PageJson describe_heading() const override { return {{"scenario", name}}; }
   std::optional<uint64_t> find_deployment_id() const override { return 1; }
   StoreLocation get_store_location() const override { return store; }
-  std::optional<LiveClock> read_clock() const override { return clock; }
+  std::optional<LiveClock> read_clock() const override {
+    observe_read();
+    return clock;
+  }
   std::unique_ptr<OrderLink> open_order_link() const override { return nullptr; }
 
   City city = parse_city(test::make_small_city_texts());
   std::string name = "first scenario";
   StoreLocation store;
   LiveClock clock{kNowMs};
+  std::function<void()> observe_read = [] {};
 };
 
 class DashboardTest : public testing::Test {
@@ -129,6 +136,22 @@ TEST_F(DashboardTest, ALauncherThatWaitsForTheClockIsNotRunning) {
   EXPECT_EQ(read_state()["phase"], "running");
   source.clock = {.has_started = false};
   EXPECT_EQ(read_state()["phase"], "stalled");
+}
+
+TEST_F(DashboardTest, AFrequentViewerDoesNotWaitForTheNextRead) {
+  const std::thread::id viewer_id = std::this_thread::get_id();
+  std::atomic<bool> has_background_read = false;
+  source.observe_read = [&] {
+    has_background_read = has_background_read || std::this_thread::get_id() != viewer_id;
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+  };
+  Dashboard dashboard(std::make_unique<TestSource>(source));
+  for (int request_count = 0; request_count < 500 && !has_background_read; ++request_count) {
+    EXPECT_THAT(*dashboard.handle_request({.method = "GET", .target = "/api/state"}).body,
+                HasSubstr("running"));
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
+  EXPECT_TRUE(has_background_read);
 }
 
 TEST_F(DashboardTest, ATimeOfArrivalFromBeforeAClockStepIsNotThePresent) {

@@ -5,6 +5,7 @@
 
 #include "core/protocol/order_log.h"
 #include "orders/operator_fixture.h"
+#include "services/historian/orders/current_orders.h"
 #include "services/historian/orders/order_table.h"
 
 namespace stormmesh::test {
@@ -214,7 +215,7 @@ TEST_F(RecordedOutcomes, TheLocalLatchesOfTwoActuatorsOfOneSiteAreBothStored) {
                     {.id = kId, .site = kTarget, .actuator_index = index, .action = OrderAction::kLockout});
     write_order_report(database, {kTarget, index}, {.held = {1, {kId}, true}});
   }
-  const auto actuators = read_actuator_orders(database, format_current_order_condition(database));
+  const auto actuators = read_actuator_orders(database, select_current_orders(database).condition);
   for (const uint8_t index : {0, 1}) {
     EXPECT_THAT(list_active_orders(0, 0, actuators.at({kTarget, index})),
                 ElementsAre(testing::Field(&ActiveOrderStatus::id, kId)));

@@ -3,6 +3,7 @@
 
 #include "core/protocol/command_basis.h"
 #include "orders/order_fixture.h"
+#include "services/historian/orders/current_orders.h"
 #include "services/historian/orders/order_table.h"
 #include "services/historian/store/database.h"
 
@@ -275,13 +276,13 @@ TEST_F(Orders, TheCurrentOrdersOmitOldOnesThatHaveEnded) {
   for (int count = 0; count < 2 * kRecentOrderCount; ++count) {
     try_request({.site = 1, .author = "shift"});
   }
-  const std::vector<StoredOrder> orders = open_reader().read_current_orders();
+  const std::vector<StoredOrder> orders = open_reader().read_current_orders(0).orders;
   EXPECT_EQ(std::ranges::count(orders, released_id, &StoredOrder::id), 0);
   EXPECT_EQ(std::ranges::count(orders, kTarget, &StoredOrder::site), 6);
   EXPECT_THAT(read_active_orders(),
               ElementsAre(AllOf(testing::Field(&ActiveOrderStatus::id, held_id),
                                 testing::Field(&ActiveOrderStatus::ending_id, release_id))));
-  EXPECT_EQ(open_reader().count_orders().at(OrderState::kAcknowledged), 3);
+  EXPECT_EQ(open_reader().read_current_orders(0).counts.at(OrderState::kAcknowledged), 3);
 }
 
 class ManyPendingLockouts : public OrderFixture {

@@ -14,8 +14,10 @@
 namespace stormmesh {
 namespace {
 
-// However many viewers there are, the database is read this often at most.
+// However many viewers there are, they share each read of the database for up to this long.
 constexpr std::chrono::milliseconds kSnapshotLifetime{1000};
+// The next read starts this many times the duration of the last one before the expiry.
+constexpr int kRefreshLeadFactor = 3;
 constexpr std::chrono::seconds kSiteHistoryLifetime{2};
 constexpr std::string_view kEventsPath = "/api/events/";
 constexpr std::string_view kOrdersPath = "/api/orders";
@@ -97,7 +99,7 @@ HttpResponse Dashboard::handle_post(std::string_view path, const std::string& bo
   try {
     const PageJson receipt =
         path == kOrdersPath ? submit_order(body, login) : submit_alarm_actions(body, login, snapshot);
-    const std::lock_guard lock(snapshot_mutex_);
+    const std::scoped_lock lock(reader_mutex_, snapshot_mutex_);  // A read in progress may lack the change.
     snapshot_.expiry = {};
     return make_json_response(format_json(receipt));
   } catch (const PermissionError& error) {
@@ -108,15 +110,46 @@ HttpResponse Dashboard::handle_post(std::string_view path, const std::string& bo
 }
 
 Dashboard::Snapshot Dashboard::obtain_snapshot() {
+  if (std::optional<Snapshot> snapshot = find_unexpired_snapshot()) {
+    return *snapshot;
+  }
+  const std::lock_guard lock(reader_mutex_);
+  const std::optional<Snapshot> snapshot = find_unexpired_snapshot();
+  return snapshot ? *snapshot : refresh_snapshot();
+}
+
+// A request shortly before the expiry starts the next read, so that frequent viewers never wait for one.
+std::optional<Dashboard::Snapshot> Dashboard::find_unexpired_snapshot() {
   const std::lock_guard lock(snapshot_mutex_);
-  if (Clock::now() >= snapshot_.expiry) {
-    const LiveState state = state_reader_.read_state();
-    PageJson description = describe_live_state(state, city_);
-    description["network_id"] = obtain_page().network_id;
-    snapshot_ = {Clock::now() + kSnapshotLifetime, state.phase, state.time_ms,
-                 share_text(format_json(description)), share_text(format_metrics(state, city_))};
+  const Clock::time_point now = Clock::now();
+  if (now >= snapshot_.expiry) {
+    return std::nullopt;
+  }
+  if (now >= snapshot_.refresh_time &&
+      (!early_refresh_.valid() ||
+       early_refresh_.wait_for(Clock::duration::zero()) == std::future_status::ready)) {
+    early_refresh_ = std::async(std::launch::async, [this] {
+      const std::lock_guard reader_lock(reader_mutex_);
+      refresh_snapshot();
+    });
   }
   return snapshot_;
+}
+
+Dashboard::Snapshot Dashboard::refresh_snapshot() {
+  const Clock::time_point start = Clock::now();
+  const LiveState state = state_reader_.read_state();
+  PageJson description = describe_live_state(state, city_);
+  description["network_id"] = obtain_page().network_id;
+  Snapshot snapshot{.phase = state.phase,
+                    .time_ms = state.time_ms,
+                    .state_json = share_text(format_json(description)),
+                    .metrics = share_text(format_metrics(state, city_))};
+  const Clock::time_point end = Clock::now();
+  snapshot.expiry = end + kSnapshotLifetime;
+  snapshot.refresh_time = snapshot.expiry - kRefreshLeadFactor * (end - start);
+  const std::lock_guard lock(snapshot_mutex_);
+  return snapshot_ = snapshot;
 }
 
 HttpResponse Dashboard::obtain_site_history(std::string_view site_text) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <future>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -26,6 +27,7 @@ class Dashboard {
 
   struct Snapshot {
     Clock::time_point expiry;
+    Clock::time_point refresh_time;
     RunPhase phase = RunPhase::kWaiting;
     int64_t time_ms = 0;
     Text state_json;
@@ -47,6 +49,9 @@ class Dashboard {
   HttpResponse handle_get(std::string_view path);
   HttpResponse handle_post(std::string_view path, const std::string& body, const Login& login);
   Snapshot obtain_snapshot();
+  std::optional<Snapshot> find_unexpired_snapshot();
+  // With `reader_mutex_` held.
+  Snapshot refresh_snapshot();
   Page obtain_page();
   HttpResponse obtain_site_history(std::string_view site_text);
   PageJson submit_order(const std::string& body, const Login& login) const;
@@ -56,13 +61,15 @@ class Dashboard {
   const City& city_;
   std::mutex page_mutex_;
   Page page_;
-  std::mutex snapshot_mutex_;  // Guards the next two.
+  std::mutex snapshot_mutex_;  // Guards `snapshot_` and `early_refresh_`.
   Snapshot snapshot_;
+  std::mutex reader_mutex_;  // Guards the next one, and is locked before `snapshot_mutex_`.
   LiveStateReader state_reader_;
   std::mutex histories_mutex_;  // Guards the next two.
   StoreReader history_reader_;
   std::vector<SiteHistory> site_histories_;
   std::mutex alarm_actions_mutex_;
+  std::future<void> early_refresh_;  // Last, because its destructor waits for a thread that uses the others.
 };
 
 }  // namespace stormmesh

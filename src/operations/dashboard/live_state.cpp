@@ -110,9 +110,10 @@ void read_data(const HistorianReader& reader, const City& city, bool is_deployme
     append_spill(total, node, are_spilling[site][index],
                  is_deployment && city.logger_by_node[node] != kNoSiteIndex, state);
   }
-  state.active_orders = reader.read_active_orders(state.time_ms);
-  state.orders = reader.read_current_orders();
-  state.order_counts = reader.count_orders();
+  CurrentOrders orders = reader.read_current_orders(state.time_ms);
+  state.active_orders = std::move(orders.active_orders);
+  state.orders = std::move(orders.orders);
+  state.order_counts = std::move(orders.counts);
   state.alarm_actions = reader.read_alarm_actions();
   state.store_alarms = reader.read_store_alarms();
 }

@@ -6,6 +6,7 @@
 #include "services/historian/integrity/checked_tables.h"
 #include "services/historian/integrity/row_repair.h"
 #include "services/historian/meters/meter_table.h"
+#include "services/historian/orders/current_orders.h"
 #include "services/historian/orders/order_table.h"
 #include "services/historian/replication/replicated_keys.h"
 #include "services/historian/store/catalogue_table.h"
@@ -100,20 +101,22 @@ std::vector<StatusSample> HistorianReader::read_status_history(SiteIndex site, i
 
 std::vector<StoredOrder> HistorianReader::read_orders() const { return read_stored_orders(*database_); }
 
-std::vector<StoredOrder> HistorianReader::read_current_orders() const {
-  return read_stored_orders(*database_, format_current_order_condition(*database_));
-}
-
-std::map<OrderState, int64_t> HistorianReader::count_orders() const {
-  return stormmesh::count_orders(*database_);
+CurrentOrders HistorianReader::read_current_orders(int64_t now_ms) const {
+  OrderSelection selection = select_current_orders(*database_);
+  return {read_stored_orders(*database_, selection.condition),
+          describe_active_orders(now_ms, selection.condition), std::move(selection.counts)};
 }
 
 std::vector<ActiveOrderStatus> HistorianReader::read_active_orders(int64_t now_ms) const {
+  return describe_active_orders(now_ms, select_current_orders(*database_).condition);
+}
+
+std::vector<ActiveOrderStatus> HistorianReader::describe_active_orders(int64_t now_ms,
+                                                                       const std::string& condition) const {
   // Enough to find the last command of an actuator whose neighbours at the site keep moving.
   constexpr size_t kCommandCount = 256;
   const std::vector<StatusRow> rows = read_status_rows(*database_);
-  const std::map<ActuatorId, ActuatorOrders> actuators =
-      read_actuator_orders(*database_, format_current_order_condition(*database_));
+  const std::map<ActuatorId, ActuatorOrders> actuators = read_actuator_orders(*database_, condition);
   const Catalogue catalogue = read_catalogue();
   std::vector<ActiveOrderStatus> orders;
   for (const auto& [actuator, entry] : actuators) {

@@ -105,6 +105,12 @@ struct Completeness {
   std::vector<SiteIndex> lacking_sites;  // Ascending. Unreachable ones stay after the catching up ends.
 };
 
+struct CurrentOrders {
+  std::vector<StoredOrder> orders;  // Without the older ones that have ended; see OrderSelection.
+  std::vector<ActiveOrderStatus> active_orders;
+  std::map<OrderState, int64_t> counts;  // Of all orders.
+};
+
 class HistorianReader {
  public:
   // Throws InputError if `location` cannot be opened, or is not a historian's store of a known version.
@@ -141,15 +147,15 @@ class HistorianReader {
   std::vector<StatusSample> read_status_history(SiteIndex site, int64_t from_ms) const;
   // In order of id.
   std::vector<StoredOrder> read_orders() const;
-  // Without the older ones that have ended; see format_current_order_condition.
-  std::vector<StoredOrder> read_current_orders() const;
-  std::map<OrderState, int64_t> count_orders() const;
+  CurrentOrders read_current_orders(int64_t now_ms) const;
   // By site and actuator.
   std::vector<ActiveOrderStatus> read_active_orders(int64_t now_ms) const;
   std::vector<AlarmAction> read_alarm_actions() const { return read_latest_alarm_actions(*database_); }
   std::vector<StoreAlarm> read_store_alarms() const { return read_latest_store_alarms(*database_); }
 
  private:
+  std::vector<ActiveOrderStatus> describe_active_orders(int64_t now_ms, const std::string& condition) const;
+
   std::unique_ptr<class Database> database_;
 };
 

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <set>
 #include <utility>
 
 #include "platform/support/random.h"
@@ -100,43 +99,6 @@ void write_order_outcome(Database& database, ActuatorId actuator, const LoggedOu
 std::vector<StoredOrder> read_stored_orders(Database& database, const std::string& condition) {
   std::map<ActuatorId, OrderOutcomes> outcomes = read_outcomes(database, condition);
   return read_order_rows(database, condition, outcomes);
-}
-
-std::string format_current_order_condition(Database& database) {
-  std::string condition = fmt::format(
-      R"sql(state = {} OR (state = {} AND expires_at_ms > {})
-        OR order_id IN (SELECT order_id FROM orders WHERE action = {} AND is_authentic <> 0
-                        EXCEPT SELECT target_id FROM orders)
-        OR order_id IN (SELECT order_id FROM orders ORDER BY submitted_ms DESC, sequence DESC LIMIT {})
-        OR order_id IN (SELECT order_id_1 FROM order_reports UNION SELECT order_id_2 FROM order_reports
-                        UNION SELECT order_id_3 FROM order_reports UNION SELECT order_id_4 FROM order_reports))sql",
-      static_cast<int>(OrderState::kPending), static_cast<int>(OrderState::kUnknown),
-      read_heartbeat_ms(database) - kMaxOutcomeDelayMs, static_cast<int>(OrderAction::kLockout),
-      kRecentOrderCount);
-  std::set<int64_t> ids{0};
-  std::set<int64_t> target_ids;
-  // Each further pass adds the orders that name one of the last pass as their target.
-  for (std::vector<int64_t> new_ids{0}; !new_ids.empty();
-       condition = fmt::format("target_id IN ({})", fmt::join(new_ids, ", "))) {
-    new_ids.clear();
-    for (Statement query(database, "SELECT order_id, target_id FROM orders WHERE " + condition);
-         query.step();) {
-      target_ids.insert(query.get(1));
-      if (ids.insert(query.get(0)).second) {
-        new_ids.push_back(query.get(0));
-      }
-    }
-  }
-  ids.merge(target_ids);
-  return fmt::format("order_id IN ({})", fmt::join(ids, ", "));
-}
-
-std::map<OrderState, int64_t> count_orders(Database& database) {
-  std::map<OrderState, int64_t> counts;
-  for (Statement query(database, "SELECT state, count(*) FROM orders GROUP BY state"); query.step();) {
-    counts[query.get<OrderState>(0)] = query.get(1);
-  }
-  return counts;
 }
 
 std::map<ActuatorId, ActuatorOrders> read_actuator_orders(Database& database, const std::string& condition) {

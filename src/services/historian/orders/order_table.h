@@ -17,12 +17,6 @@ void write_order_row(Database& database, const StoredOrder& order);
 void write_order_report(Database& database, ActuatorId actuator, const OrderReport& report);
 void write_order_outcome(Database& database, ActuatorId actuator, const LoggedOutcome& logged);
 
-inline constexpr int kRecentOrderCount = 100;
-// Selects the orders that are or may be in force or pending, the newest kRecentOrderCount, and those that end
-// or are ended by any of them.
-std::string format_current_order_condition(Database& database);
-std::map<OrderState, int64_t> count_orders(Database& database);
-
 // Those that satisfy the SQL `condition` on `order_id`, in order of submission.
 std::vector<StoredOrder> read_stored_orders(Database& database, const std::string& condition = "TRUE");
 // Of the actuators that have an order or a report.
