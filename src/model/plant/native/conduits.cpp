@@ -56,6 +56,26 @@ Conduits::Conduits(const Model& model, const Sections& sections, const Layout& l
       set_setting(link, 1);
     }
   }
+  for (size_t index = 0; index < blocks_.size(); ++index) {
+    const ConduitBlock& block = blocks_[index];
+    base_gains_.push_back({std::to_array(block.gravity_gain), std::to_array(block.friction_gain),
+                           std::to_array(block.convection_gain), losses_[index]});
+  }
+}
+
+void Conduits::scale_step(float ratio) {
+  step_ratio_ = ratio;
+  for (size_t index = 0; index < blocks_.size(); ++index) {
+    const StepGains& base = base_gains_[index];
+    for (size_t lane = 0; lane < kLaneCount; ++lane) {
+      blocks_[index].gravity_gain[lane] = ratio * base.gravity[lane];
+      blocks_[index].friction_gain[lane] = ratio * base.friction[lane];
+      blocks_[index].convection_gain[lane] = ratio * base.convection[lane];
+      losses_[index].entry_gain[lane] = ratio * base.losses.entry_gain[lane];
+      losses_[index].exit_gain[lane] = ratio * base.losses.exit_gain[lane];
+      losses_[index].average_gain[lane] = ratio * base.losses.average_gain[lane];
+    }
+  }
 }
 
 void Conduits::load_lane(uint32_t slot, uint32_t link_index, double step_s) {
@@ -161,7 +181,7 @@ void Conduits::update_coefficients(const LinkArrays& links) {
         is_full(main.slot, links)
             ? compute_force_main_resistance(*main.section, model_.options.uses_darcy_weisbach, velocity_mps)
             : main.part_full_resistance;
-    block.friction_gain[lane] = main.friction_scale * resistance;
+    block.friction_gain[lane] = step_ratio_ * main.friction_scale * resistance;
   }
   for (const InletControl& inlet : inlet_controls_) {
     ConduitBlock& block = blocks_[inlet.slot / kLaneCount];

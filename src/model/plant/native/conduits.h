@@ -20,6 +20,8 @@ class Conduits {
 
   // For the initial state, once the nodes have theirs.
   void fill_middle_stores(const LinkArrays& links) const;
+  // For steps of `ratio` times the constructor's. The conduits keep their lengths and volumes.
+  void scale_step(float ratio);
   // Control rules can shut a conduit.
   void set_setting(uint32_t link, float setting);
   // Updates the friction of force mains and the inlet capacity of culverts and chutes. Precedes
@@ -33,6 +35,14 @@ class Conduits {
     const CrossSection* section;
     float friction_scale;  // Turns a resistance into the block's friction_gain.
     float part_full_resistance;
+  };
+
+  // The gains of a block that are proportional to the step, at the constructor's step.
+  struct StepGains {
+    std::array<float, kLaneCount> gravity;
+    std::array<float, kLaneCount> friction;
+    std::array<float, kLaneCount> convection;
+    LossBlock losses;
   };
 
   struct InletControl {
@@ -51,6 +61,8 @@ class Conduits {
   const Sections& sections_;
   std::vector<ConduitBlock> blocks_;
   std::vector<LossBlock> losses_;
+  std::vector<StepGains> base_gains_;
+  float step_ratio_ = 1;
   Partition partition_;
   std::vector<ForceMain> force_mains_;
   std::vector<InletControl> inlet_controls_;

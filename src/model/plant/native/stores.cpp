@@ -20,6 +20,7 @@ Stores::Stores(const City& city, const Sections& sections, const Layout& layout,
                double step_s)
     : kernels_(kernels),
       blocks_(native::get_block_count(layout.get_store_count())),
+      base_compliance_scales_s_(blocks_.size() * kLaneCount),
       volumes_ml_(blocks_.size() * kLaneCount),
       depths_m_(volumes_ml_.size()),
       volumes_m3_(volumes_ml_.size()),
@@ -39,10 +40,10 @@ Stores::Stores(const City& city, const Sections& sections, const Layout& layout,
     ranges_[store] = {first, static_cast<uint32_t>(segments.size()), first,
                       std::llround(std::min(segments.back().high_volume_m3 * kMlPerM3, kMaxVolumeMl))};
     segments_.insert(segments_.end(), segments.begin(), segments.end());
-    blocks_[store / kLaneCount].compliance_scale_s[store % kLaneCount] =
-        kComplianceFactor * city.adjacency.get_links(node).size() * step_s;
+    base_compliance_scales_s_[store] = kComplianceFactor * city.adjacency.get_links(node).size() * step_s;
     select_segment(store);
   }
+  scale_step(1);
 }
 
 void Stores::fill_to_depth(uint32_t store, double depth_m) {
@@ -69,6 +70,13 @@ void Stores::settle() {
     begin_step();
     update_depths({}, stale_stores);
     refresh_depths(stale_stores);
+  }
+}
+
+void Stores::scale_step(float ratio) {
+  for (size_t store = 0; store < base_compliance_scales_s_.size(); ++store) {
+    blocks_[store / kLaneCount].compliance_scale_s[store % kLaneCount] =
+        ratio * base_compliance_scales_s_[store];
   }
 }
 

@@ -40,6 +40,9 @@ class Stores {
   // Derives every depth from its volume, with the water at rest.
   void settle();
 
+  // For steps of `ratio` times the constructor's. The signals follow at the end of the next step.
+  void scale_step(float ratio);
+
   // Makes the current volumes the previous ones, from which the signals are predicted.
   void begin_step() { volumes_m3_.swap(previous_volumes_m3_); }
   // Derives the slice's depths from its volumes, except in the stores that have left their segment. It
@@ -74,6 +77,7 @@ class Stores {
   std::vector<AreaSegment> segments_;
   std::vector<SegmentRange> ranges_;
   std::vector<StoreBlock> blocks_;
+  std::vector<float> base_compliance_scales_s_;  // At the constructor's step.
   AlignedVector<int64_t> volumes_ml_;
   AlignedVector<float> depths_m_;
   AlignedVector<float> volumes_m3_;  // At the end of the last step, and of the one before.

@@ -4,6 +4,7 @@
 #include <array>
 #include <cmath>
 
+#include "model/plant/hydraulics.h"
 #include "model/plant/native/area_profile.h"
 #include "model/plant/native/conduit_properties.h"
 
@@ -19,6 +20,8 @@ constexpr double kMaxAddedInertia = 1.0;
 // see falls below the crest, which stops the flow for a step and floods the node.
 constexpr double kMaxSettlingTimeCount = 3;
 constexpr double kMaxWaveDecayTimeS = 60;
+// In a pipe that is 5% full, waves are this many times slower than in a full one.
+constexpr int64_t kMaxDryStepRatio = 5;
 
 // Each node's link count over its surface area at the rim.
 std::vector<double> compute_stiffnesses(const City& city, const Sections& sections, double step_s) {
@@ -102,6 +105,14 @@ int64_t choose_step_ms(const City& city, const Sections& sections) {
            resolves_orifices(city, sections, step_ms / 1000.0) &&
            damps_waves(model, conduits, step_ms / 1000.0);
   });
+}
+
+int64_t choose_dry_step_ms(int64_t step_ms) {
+  int64_t ratio = kMaxDryStepRatio;
+  while (Hydraulics::kStepMs % (ratio * step_ms) != 0) {
+    --ratio;
+  }
+  return ratio * step_ms;
 }
 
 }  // namespace stormmesh::native
