@@ -78,6 +78,15 @@ class RainMap {
     return level;
   }
 
+  // Of all zones. The compiler vectorises this.
+  constexpr RainLevel find_max_level() const {
+    uint8_t high_nibble = 0;
+    for (const uint8_t byte : bytes_) {
+      high_nibble = std::max({high_nibble, byte, static_cast<uint8_t>(byte << 4)});
+    }
+    return high_nibble >> 4;
+  }
+
   // Whether a zone is higher than in `previous`, and at `min_level` or more.
   constexpr bool has_risen(const RainMap& previous, RainLevel min_level) const {
     for (size_t zone = 0; zone < kRainZoneCount; ++zone) {

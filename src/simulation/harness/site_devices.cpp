@@ -40,8 +40,8 @@ void SiteDevices::start_boot(uint32_t epoch) {
   const Instant origin(Duration(derive_seed(cold_->random.draw_bits(), epoch) >> 32));
   clock_.set(now_ms_, origin, cold_->crystal_drift_ppm + cold_->faults.clock_drift_ppm);
   epoch_ = epoch;
-  cold_->last_boot_ms = now_ms_;
-  cold_->last_decision_ms = kNeverMs;
+  decisions_.last_boot_ms = now_ms_;
+  decisions_.last_decision_ms = kNeverMs;
   ++context_.statistics.boot_count;
 }
 
@@ -98,25 +98,25 @@ void SiteDevices::count_decision(const Controller& controller, const CycleResult
 
 void SiteDevices::trace_handover(const CycleResult& result) {
   constexpr int64_t kMinuteMs = 60'000;
-  if (cold_->last_decision_ms < now_ms_ - kMinuteMs || !result.has_all_inputs) {
-    cold_->last_interruption_ms = now_ms_;
+  if (decisions_.last_decision_ms < now_ms_ - kMinuteMs || !result.has_all_inputs) {
+    decisions_.last_interruption_ms = now_ms_;
   }
-  cold_->last_decision_ms = now_ms_;
+  decisions_.last_decision_ms = now_ms_;
   if (!allows_storage(result.permit)) {
-    cold_->last_denial_ms = now_ms_;
-    cold_->last_denial = result.permit;
+    decisions_.last_denial_ms = now_ms_;
+    decisions_.last_denial = result.permit;
   }
   const int64_t interval_ms = result.permit == PermitState::kResting ? kRestRowIntervalMs : kMinuteMs;
-  if (result.is_handed_over && now_ms_ >= cold_->last_handover_row_ms + interval_ms) {
-    cold_->last_handover_row_ms = now_ms_;
+  if (result.is_handed_over && now_ms_ >= decisions_.last_handover_row_ms + interval_ms) {
+    decisions_.last_handover_row_ms = now_ms_;
     HandoverRow row{
         .time_ms = now_ms_,
         .uninterrupted_s = static_cast<uint16_t>(
-            std::min<int64_t>((now_ms_ - cold_->last_interruption_ms) / 1000, UINT16_MAX)),
-        .permit = now_ms_ - cold_->last_denial_ms <= kMinuteMs ? cold_->last_denial : result.permit,
+            std::min<int64_t>((now_ms_ - decisions_.last_interruption_ms) / 1000, UINT16_MAX)),
+        .permit = now_ms_ - decisions_.last_denial_ms <= kMinuteMs ? decisions_.last_denial : result.permit,
         .site = site_};
     if (epoch_ > 1) {
-      row.reboot_age_s = std::min<int64_t>((now_ms_ - cold_->last_boot_ms) / 1000, UINT16_MAX);
+      row.reboot_age_s = std::min<int64_t>((now_ms_ - decisions_.last_boot_ms) / 1000, UINT16_MAX);
     }
     context_.output.record(row);
   }

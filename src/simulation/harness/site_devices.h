@@ -112,7 +112,10 @@ class SiteDevices {
     ControllerFaults faults;
     bool has_crashed_at_step = false;
     std::vector<Command> paused_commands;
-    // For HandoverRow.
+  };
+
+  // For HandoverRow. Each decision updates it.
+  struct DecisionHistory {
     int64_t last_boot_ms = 0;
     int64_t last_decision_ms = 0;
     int64_t last_interruption_ms = 0;
@@ -183,6 +186,7 @@ class SiteDevices {
   SiteReceiver& receiver_;
   ArenaPointer<ColdState> cold_;
   Transmitter transmitter_;
+  DecisionHistory decisions_;
 
  private:
   void count_decision(const Controller& controller, const CycleResult& result);

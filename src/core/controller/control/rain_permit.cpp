@@ -128,8 +128,7 @@ void RainPermit::update_state(const SiteConfig& config, int64_t time_ms, const R
 
   // Dry gauges may be blocked, so the rest of the city then decides.
   const RainLevel covering_level = view.rain.find_max_level(rain.covering_zones);
-  const RainLevel level =
-      covering_level >= kRecentRain ? covering_level : view.rain.find_max_level(kAllRainZones);
+  const RainLevel level = covering_level >= kRecentRain ? covering_level : view.rain.find_max_level();
   if (rain.is_revocable() && level >= rain.revoking_level) {
     revoke(PermitState::kRevokedByRain, time_ms + compute_revocation_time(rain, level).count());
   }

@@ -163,6 +163,12 @@ bool OrderBook::has_work() const {
   });
 }
 
+bool OrderBook::is_blank() const {
+  return unrecalled_mask_ == 0 && std::ranges::all_of(actuators_, [](const Actuator& actuator) {
+           return actuator.stage == Stage::kNone && actuator.reporter.is_blank();
+         });
+}
+
 const ReceivedOrder* OrderBook::find_due_order(uint8_t actuator_index) const {
   const Actuator& actuator = actuators_[actuator_index];
   return actuator.stage >= Stage::kLogged ? &actuator.received : nullptr;

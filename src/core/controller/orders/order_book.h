@@ -44,6 +44,8 @@ class OrderBook {
   bool check_registers(const Sample& sample);
   // Whether log_orders must see the next sample.
   bool has_work() const;
+  // Whether check_registers would change nothing for registers that have never had an order or a latch.
+  bool is_blank() const;
   // The logged order or the lost lockout that the PLC does not hold yet, or null.
   const ReceivedOrder* find_due_order(uint8_t actuator_index) const;
 

@@ -41,6 +41,8 @@ class OrderReporter {
   // Returns a logged lockout that has left the PLC without an order and has a free slot, or 0.
   uint32_t find_lost_lockout(const OrderRegisters& registers);
   bool has_logged(const OrderSet& held) const { return held == logged_; }
+  // Whether the last report shows no order and no local latch, past or present.
+  bool is_blank() const { return has_logged({}) && local_latch_count_ == 0; }
   // The version for which the historian can have signed an order.
   uint32_t get_version() const { return logged_.version; }
 
