@@ -16,6 +16,7 @@ int main(int argc, char** argv) {
   add_compare_command(app);
   add_study_command(app);
   add_report_command(app);
+  add_replay_command(app);
   add_export_command(app);
   add_watch_command(app);
   add_account_commands(app);

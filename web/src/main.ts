@@ -6,6 +6,7 @@ import "./style/watch.css";
 import "./style/print.css";
 import { mountComparison } from "./comparison/page";
 import { createAlert } from "./dom";
+import { mountReplay } from "./replay/page";
 import { mountDeploymentReport } from "./report/deployment_page";
 import { mountReport } from "./report/page";
 import { mountStudy } from "./study/page";
@@ -16,6 +17,7 @@ const MOUNT_FUNCTIONS: Record<string, (data: never) => void | Promise<void>> = {
   deployment: mountDeploymentReport,
   comparison: mountComparison,
   study: mountStudy,
+  replay: mountReplay,
   watch: mountWatch,
 };
 

@@ -1,5 +1,7 @@
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
+#include <cmath>
 #include <memory>
 
 #include "apps/commands/commands.h"
@@ -20,10 +22,14 @@ void run_rehearsal(const RehearseArguments& arguments) {
   if (!city.scenario.faults.empty()) {
     fmt::print(stderr, "warning: a rehearsal applies only the scenario's sensor and actuator faults\n");
   }
-  const WaterLedger ledger =
-      cluster::rehearse_storm(arguments.deployment_directory, city, arguments.options).ledger;
-  fmt::print("River spill {:.0f} m3, flooding {:.0f} m3\nResults are in {}\n", ledger.river_spill_ml / 1e6,
-             ledger.flood_ml / 1e6, arguments.options.output_directory.string());
+  const auto [ledger, start_unix_s] =
+      cluster::rehearse_storm(arguments.deployment_directory, city, arguments.options);
+  fmt::print(
+      "River spill {:.0f} m3, flooding {:.0f} m3\nThe storm's period is --from {:%FT%TZ} --to "
+      "{:%FT%TZ}\nResults are in {}\n",
+      ledger.river_spill_ml / 1e6, ledger.flood_ml / 1e6, fmt::gmtime(start_unix_s),
+      fmt::gmtime(start_unix_s + std::lround(city.model.options.duration_s)),
+      arguments.options.output_directory.string());
 }
 
 }  // namespace

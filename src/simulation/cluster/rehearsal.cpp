@@ -64,6 +64,13 @@ std::vector<ModelledPlc> describe_plcs(Deployment& deployment, const City& city,
   return plcs;
 }
 
+// The storm starts now, so sewage follows the time of day that the sites log, as in a replay of their
+// records.
+void follow_calendar(const Calendar& calendar, City& city) {
+  const int64_t now_unix_s = calendar.start_unix_s + calendar.read_wall_ms() / 1000;
+  city.model.options.start_unix_s += now_unix_s / 60 * 60 - compute_utc_start_s(city);
+}
+
 // Returns the time on the deployment's I/O clock of the plant's first sample.
 int64_t start_clock(ClockPage& page, const Calendar& calendar) {
   const int64_t now_ms = calendar.read_wall_ms();
@@ -76,18 +83,19 @@ int64_t start_clock(ClockPage& page, const Calendar& calendar) {
 
 }  // namespace
 
-RunSummary rehearse_storm(const std::filesystem::path& deployment_directory, const City& scenario_city,
-                          const RunOptions& options) {
+Rehearsal rehearse_storm(const std::filesystem::path& deployment_directory, const City& scenario_city,
+                         const RunOptions& options) {
   Deployment deployment(deployment_directory);
   const Calendar calendar = deployment.get_record().calendar;
   const auto settings = load_config<FieldSettings>(deployment.get_field_settings_path());
   City city = keep_mapped_rain_gauges(scenario_city, settings);
   resolve_fault_sites(city);
   const std::vector<ModelledPlc> plcs = describe_plcs(deployment, city, settings);
+  const Commissioning commissioning = commission_city(city);
+  follow_calendar(calendar, city);
   const StatePaths paths(options.output_directory);
   const RunDirectory directory(options.output_directory, describe_run("rehearse", city, options),
                                options.replaces_output);
-  const Commissioning commissioning = commission_city(city);
   write_audit_manifest(options.output_directory, make_audit_manifest(city, commissioning.sites, true));
   save_storage_plan(options.output_directory, make_storage_plan(city, commissioning));
   create_directories(paths.get_clock().parent_path());
@@ -121,7 +129,7 @@ RunSummary rehearse_storm(const std::filesystem::path& deployment_directory, con
                                       {"water", sections["water"]}};
   write_text_file(options.output_directory / kSummaryFileName, result.dump(2) + "\n");
   export_trace(options.output_directory, city);
-  return summary;
+  return {summary.ledger, calendar.start_unix_s + start_ms / 1000};
 }
 
 }  // namespace stormmesh::cluster

@@ -9,10 +9,15 @@
 
 namespace stormmesh::cluster {
 
+struct Rehearsal {
+  WaterLedger ledger;
+  int64_t start_unix_s = 0;  // On the deployment's calendar.
+};
+
 // Serves the register map of each site of `city` on the TCP port that the deployment's settings give its PLC.
-// Returns the plant's part of a summary. Throws InputError for a site on a serial line, or two on one port
+// Throws InputError for a site on a serial line, or two on one port
 // and unit.
-RunSummary rehearse_storm(const std::filesystem::path& deployment_directory, const City& scenario_city,
-                          const RunOptions& options);
+Rehearsal rehearse_storm(const std::filesystem::path& deployment_directory, const City& scenario_city,
+                         const RunOptions& options);
 
 }  // namespace stormmesh::cluster

@@ -1,0 +1,1 @@
+add_layer(replay stormmesh_study stormmesh_report)

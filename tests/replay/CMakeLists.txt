@@ -1,0 +1,1 @@
+add_layer_test(replay stormmesh_replay)

@@ -1,0 +1,88 @@
+#include <gmock/gmock.h>
+
+#include "analysis/replay/level_fit.h"
+#include "analysis/replay/model_rain.h"
+#include "analysis/replay/operated_modes.h"
+#include "model/plant/native/weather.h"
+
+namespace stormmesh {
+namespace {
+
+using ::testing::ElementsAre;
+
+constexpr int64_t kMinuteMs = 60'000;
+constexpr int64_t kHourMs = 60 * kMinuteMs;
+
+// Three gauges on a line, at 0, 1 and 3, for a period of two hours.
+Model make_gauge_model() {
+  Model model;
+  model.options.duration_s = (kRainHistoryMs + 2 * kHourMs) / 1000;
+  for (const double x : {0, 1, 3}) {
+    model.gauges.push_back({.name = "G" + std::to_string(model.gauges.size()), .position = MapPoint{x, 0}});
+    model.subcatchments.push_back({.name = "S", .gauge = static_cast<uint32_t>(model.subcatchments.size())});
+  }
+  return model;
+}
+
+double sum_rain_mm(const Model& model, uint32_t gauge, int64_t start_ms, int64_t end_ms) {
+  return 1000 * native::integrate_rain_m(model.gauges[gauge].intensities, (kRainHistoryMs + start_ms) / 1e3,
+                                         (kRainHistoryMs + end_ms) / 1e3);
+}
+
+TEST(ModelRain, AGaugeWithoutARecordOrWithAGapTakesTheRainOfTheOthers) {
+  Model model = make_gauge_model();
+  const std::vector<RainSpan> first{
+      {-kHourMs, 0, 3, true}, {0, kHourMs, 10, true}, {kHourMs, 2 * kHourMs, 0, false}};
+  const std::vector<RainSpan> second{{0, kHourMs, 20, true}, {kHourMs, 2 * kHourMs, 6, true}};
+  const RainTransfer transfer =
+      transfer_recorded_rain(std::array{GaugeRecord{0, first}, GaugeRecord{2, second}}, model);
+  EXPECT_THAT(transfer.unmeasured_gauges, ElementsAre("G1"));
+  EXPECT_THAT(transfer.gap_durations_ms, ElementsAre(kHourMs, 0));
+  EXPECT_NEAR(transfer.depths_mm[0], 10, 1e-4);
+  EXPECT_NEAR(sum_rain_mm(model, 0, -kHourMs, kHourMs), 13, 1e-4);
+  EXPECT_NEAR(sum_rain_mm(model, 1, 0, kHourMs), (4 * 10 + 20) / 5.0, 1e-4);
+  EXPECT_NEAR(sum_rain_mm(model, 0, kHourMs, 2 * kHourMs), 6, 1e-4);
+}
+
+TEST(ModelRain, ALowerBoundIsUsedWhereNoRecordIsComplete) {
+  Model model = make_gauge_model();
+  const std::vector<RainSpan> spans{{30'000, 90'000, 2, false}, {90'000, 90'000, 1, false}};
+  transfer_recorded_rain(std::array{GaugeRecord{0, spans}}, model);
+  EXPECT_NEAR(sum_rain_mm(model, 2, 0, 2 * kHourMs), 3, 1e-4);
+}
+
+TEST(OperatedMode, OnlyWetWeatherCounts) {
+  const std::vector<RainInterval> wet{{10 * kHourMs, 13 * kHourMs}};
+  std::vector<ModeChange> changes{{-kHourMs, OperatingMode::kShadow},
+                                  {9 * kHourMs, OperatingMode::kMesh},
+                                  {10 * kHourMs, OperatingMode::kSafety},
+                                  {14 * kHourMs, OperatingMode::kLockout}};
+  OperatedMode operated = find_operated_mode(changes, wet);
+  EXPECT_EQ(operated.mode, SiteMode::kMesh);
+  EXPECT_FALSE(operated.has_changed || operated.has_order);
+  changes[2] = {11 * kHourMs, OperatingMode::kShadow};
+  changes[3].time_ms = 12 * kHourMs;
+  operated = find_operated_mode(changes, wet);
+  EXPECT_EQ(operated.mode, SiteMode::kShadow);
+  EXPECT_TRUE(operated.has_changed && operated.has_order);
+  EXPECT_EQ(find_operated_mode({}, wet).mode, std::nullopt);
+}
+
+TEST(LevelFit, IsPoorOnlyIfTheErrorIsLargeAndUnexplained) {
+  const auto fit_levels = [](double amplitude_m, double error_m) {
+    LevelFit fit;
+    for (const double measured_m : {1 - amplitude_m, 1 + amplitude_m}) {
+      fit.add_sample(measured_m, measured_m + error_m);
+    }
+    return fit;
+  };
+  EXPECT_NEAR(fit_levels(1, 0.5).compute_efficiency().value_or(0), 0.75, 1e-9);
+  EXPECT_NEAR(fit_levels(1, -0.5).compute_mean_error_m(), -0.5, 1e-9);
+  EXPECT_FALSE(fit_levels(1, 0.5).is_poor());
+  EXPECT_TRUE(fit_levels(0.5, 0.5).is_poor());
+  EXPECT_TRUE(fit_levels(0, 0.06).is_poor());
+  EXPECT_FALSE(fit_levels(0, 0.04).is_poor());
+}
+
+}  // namespace
+}  // namespace stormmesh
