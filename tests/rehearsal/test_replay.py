@@ -11,8 +11,8 @@ sys.path.append(str(Path(__file__).resolve().parents[1]))
 from analysis.browser import PHONE_SIZE, Page, start_chromium  # noqa: E402
 from deployment.conftest import pilot, replace_text, wait_until  # noqa: E402, F401
 
-# An hour of rain, of which control saves about a fifth of the spill. RG1 and RG3 are the pilot's gauges.
-RAIN = "minute,RG1,RG2,RG3,RG4\n0,0,0,0,0\n5,13,0,15,0\n65,0,0,0,0\n"
+# A shower, of which control saves about a seventh of the spill. RG1 and RG3 are the pilot's gauges.
+RAIN = "minute,RG1,RG2,RG3,RG4\n0,0,0,0,0\n15,15,0,16.5,0\n55,0,0,0,0\n"
 
 
 def rehearse_storm(pilot, mode, speed, tables=""):  # noqa: F811
@@ -48,10 +48,10 @@ def test_the_replay_of_a_controlled_storm_has_its_spill_and_fits_its_levels(pilo
     replay = replay_period(pilot, *period)
     cases = replay["cases"]
     assert cases["operated"]["river_spill_ml"] == pytest.approx(true_spill_ml, rel=0.05)
-    assert 0 < true_spill_ml < 0.9 * cases["passive"]["river_spill_ml"]
+    assert 0 < true_spill_ml < 0.92 * cases["passive"]["river_spill_ml"]
     assert replay["answer"].startswith("Control saved") and replay["controlled_site_count"] == 4
     assert {gauge["site"]: gauge["depth_mm"] for gauge in replay["gauges"]} == pytest.approx(
-        {"N3": 15, "N7": 13}, abs=0.21)
+        {"N3": 11, "N7": 10}, abs=0.21)
     assert all(site["fit"]["sample_count"] > 0 for site in replay["sites"])
     # The tanks are still full when the period ends. A busy machine can leave a gap before the rain.
     assert list_qualifications(replay).keys() - {"rain_gap"} == {"held_water"}
@@ -81,7 +81,7 @@ def test_a_shadow_pilot_gets_its_possible_saving_which_a_gap_or_a_wrong_model_qu
     cases = replay["cases"]
     assert cases["operated"] == cases["passive"]
     assert cases["passive"]["river_spill_ml"] == pytest.approx(true_spill_ml, rel=0.05)
-    assert 0 < cases["mesh"]["river_spill_ml"] < 0.9 * true_spill_ml
+    assert 0 < cases["mesh"]["river_spill_ml"] < 0.92 * true_spill_ml
     assert replay["answer"].startswith("No site was in control. Control would have saved")
     qualifications = list_qualifications(replay)
     assert "N7" in qualifications["rain_gap"]

@@ -16,7 +16,7 @@ constexpr int64_t kHourMs = 60 * kMinuteMs;
 // Three gauges on a line, at 0, 1 and 3, for a period of two hours.
 Model make_gauge_model() {
   Model model;
-  model.options.duration_s = (kRainHistoryMs + 2 * kHourMs) / 1000;
+  model.options.duration_s = (kRainHistoryMs + 2 * kHourMs) / 1e3;
   for (const double x : {0, 1, 3}) {
     model.gauges.push_back({.name = "G" + std::to_string(model.gauges.size()), .position = MapPoint{x, 0}});
     model.subcatchments.push_back({.name = "S", .gauge = static_cast<uint32_t>(model.subcatchments.size())});

@@ -84,9 +84,7 @@ PageJson list_qualifications(const PageJson& replay) {
               return !site["fit"].is_null() && site["fit"]["is_poor"] == true;
             }));
   add_names("no_levels", "no level was recorded at {}, so the model is unproven there.",
-            select_names(sites, "name", [](const PageJson& site) {
-              return site["fit"].is_null();
-            }));
+            select_names(sites, "name", [](const PageJson& site) { return site["fit"].is_null(); }));
   add_text("spill_mismatch", describe_spill_error(replay["outfalls"]));
   add_names("rain_gap",
             "the rain record has gaps at {}. The other gauges fill them where they can, and the rest counts "

@@ -74,7 +74,8 @@ class CaseRunner {
     for (size_t index = 0; const Site& site : model_.city.sites) {
       const std::optional<SiteMode> mode = model_.modes[index++].mode;
       // A site that is local by choice would stay so.
-      mesh_modes.push_back(site.mode == SiteMode::kLocal && mode != SiteMode::kMesh ? SiteMode::kLocal : SiteMode::kMesh);
+      mesh_modes.push_back(site.mode == SiteMode::kLocal && mode != SiteMode::kMesh ? SiteMode::kLocal
+                                                                                    : SiteMode::kMesh);
       // Only a site with actuators logs its mode. If it has logged none, it has moved nothing.
       operated_modes.push_back(mode.value_or(site.actuators.empty() ? mesh_modes.back() : SiteMode::kShadow));
     }
