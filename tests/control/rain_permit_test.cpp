@@ -107,6 +107,21 @@ class RainPermitTest : public testing::Test {
   int64_t time_ms = 0;
 };
 
+TEST_F(RainPermitTest, AfterARestItWaitsForTheInletAndThenForAMap) {
+  permit.rest(time_ms);
+  view.is_waking = true;
+  EXPECT_EQ(get_state_after(60), PermitState::kResting);
+  view.is_waking = false;
+  EXPECT_EQ(get_state_after(10), PermitState::kHeld);
+  set_levels(kUnknownRain);
+  for (const bool needs_permit : {true, false}) {
+    config.rain.needs_permit = needs_permit;
+    permit.rest(time_ms += 3'600'000);
+    EXPECT_EQ(get_state_after(240), PermitState::kResting);
+    EXPECT_EQ(get_state_after(10), needs_permit ? PermitState::kExpired : PermitState::kNotNeeded);
+  }
+}
+
 TEST_F(RainPermitTest, IsRevokedAtOnceAndForLongerByHeavierRain) {
   set_levels(config.rain.revoking_level - 1);
   EXPECT_EQ(get_state_after(600), PermitState::kHeld);

@@ -18,15 +18,15 @@ class SampleFilter {
   // At rest, a level of dry weather is read this often, unless a reading needs confirming.
   static constexpr int64_t kRestPeriodMs = 30'000;
 
-  // Otherwise absorb_reading ignores the reading, and a host need not take one.
-  bool is_reading_due(int64_t time_ms) const { return time_ms >= next_reading_ms_; }
+  // Until then absorb_reading ignores the reading, and a host need not take one.
+  int64_t get_next_reading_ms() const { return next_reading_ms_; }
   // Whether the idle range is that of a site at rest, for which no position or level switch counts.
   bool is_resting() const { return rest_high_m_ != -INFINITY; }
 
   // Takes the reading and returns true if it is plausible and within the idle range. Otherwise it changes
   // nothing. The rest of the sample must be as it was when the range was set.
   bool absorb_reading(int64_t time_ms, float depth_m) {
-    if (!is_reading_due(time_ms)) {
+    if (time_ms < next_reading_ms_) {
       return true;
     }
     SensorMonitor monitor = monitor_;

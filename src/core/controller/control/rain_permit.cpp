@@ -145,8 +145,10 @@ void RainPermit::update_state(const SiteConfig& config, int64_t time_ms, const R
     has_evidence_ = true;
   }
 
-  if (state_ == PermitState::kResting &&
-      (view.is_waking || (rain.needs_permit && !has_evidence_ && time_ms < expires_at_ms_))) {
+  // Without a map, only the runoff warns of a cloudburst, and its estimate takes as long to settle.
+  const bool awaits_map =
+      (rain.needs_permit || rain.is_revocable()) && !has_evidence_ && time_ms < expires_at_ms_;
+  if (state_ == PermitState::kResting && (view.is_waking || awaits_map)) {
     return;
   }
   state_ = time_ms < revoked_until_ms_ ? revocation_
