@@ -74,6 +74,14 @@ def open_report(page, run_directory, *arguments):
     page.open((run_directory / "report.html").as_uri())
 
 
+def open_edited_page(page, page_path, data):
+    """Opens a copy of the page with `data` in place of its own."""
+    text = json.dumps(data).replace("<", "\\u003c")
+    path = page_path.with_name("edited.html")
+    path.write_text(re.sub(r'(?<=type="application/json">)[^<]*', lambda _: text, page_path.read_text(), 1))
+    page.open(path.as_uri())
+
+
 def edit_model(city_directory, pattern, replacement):
     path = city_directory / "city.inp"
     text, count = re.subn(pattern, replacement, path.read_bytes())

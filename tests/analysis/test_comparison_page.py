@@ -5,7 +5,7 @@ import re
 
 import pytest
 from browser import PHONE_SIZE
-from conftest import DURATION_H, OUTFALL_NAME, read_rows, run_successfully
+from conftest import DURATION_H, OUTFALL_NAME, open_edited_page, read_rows, run_successfully
 
 
 @pytest.fixture(scope="module")
@@ -19,15 +19,6 @@ def directory(city_directory, tmp_path_factory):
 @pytest.fixture
 def comparison(directory):
     return json.loads((directory / "comparison.json").read_text())
-
-
-def open_edited_page(page, directory, comparison):
-    """Opens the page with `comparison` in place of its own data."""
-    data = json.dumps(comparison).replace("<", "\\u003c")
-    html = (directory / "comparison.html").read_text()
-    path = directory / "edited.html"
-    path.write_text(re.sub(r'(?<=type="application/json">)[^<]*', lambda _: data, html, count=1))
-    page.open(path.as_uri())
 
 
 def test_the_page_shows_the_figures_of_its_json_and_marks_the_best_policy(page, directory, comparison):
@@ -61,7 +52,7 @@ def test_wear_events_and_capture_are_shown_by_storm_and_spill_by_year(page, dire
 
 def test_a_policy_without_news_or_without_control_is_not_shown_as_measured(page, directory, comparison):
     comparison["storms"][0]["unsimulated_policies"] = ["local", "mesh"]
-    open_edited_page(page, directory, comparison)
+    open_edited_page(page, directory / "comparison.html", comparison)
     assert page.read_text(".unsimulated").startswith("In heavy, no gate or pump is under control with local")
     ages = next(row[1:] for row in page.read_table("#totals") if row[0].startswith("News age"))
     assert [age != "–" for age in ages] == [policy == "mesh" for policy in comparison["total"]["policies"]]
@@ -71,7 +62,7 @@ def test_a_policy_without_news_or_without_control_is_not_shown_as_measured(page,
 def test_a_policy_that_broke_a_promise_is_flagged_at_the_top_and_is_not_best(page, directory, comparison):
     for row in (comparison["storms"][1], comparison["total"]):
         row["policies"]["mesh"].update(violation_count=2, spill_m3=0, violation_kinds=["excess_release"])
-    open_edited_page(page, directory, comparison)
+    open_edited_page(page, directory / "comparison.html", comparison)
     assert re.fullmatch("A promise was broken. A site released more .*Wheremesh in cloudburst. "
                         ".*Figures.+What to do.+",
                         page.read_text("#answer > :first-child"))

@@ -1,12 +1,11 @@
 """The page of `stormmesh study`."""
 
 import json
-import re
 import shutil
 
 import pytest
 from browser import PHONE_SIZE
-from conftest import OUTFALL_NAME, format_m3, read_rows, run_successfully
+from conftest import OUTFALL_NAME, format_m3, open_edited_page, read_rows, run_successfully
 
 # The hour at which each storm starts, and its mm/h in each of three hours. The second floods streets.
 STORMS = {2: [6, 8, 4], 40: [10, 90, 5], 80: [5, 7, 6]}
@@ -37,14 +36,6 @@ def directory(city_directory, tmp_path_factory):
 @pytest.fixture
 def study(directory):
     return json.loads((directory / "study.json").read_text())
-
-
-def open_edited_page(page, directory, study):
-    data = json.dumps(study).replace("<", "\\u003c")
-    html = (directory / "study.html").read_text()
-    path = directory / "edited.html"
-    path.write_text(re.sub(r'(?<=type="application/json">)[^<]*', lambda _: data, html, count=1))
-    page.open(path.as_uri())
 
 
 def test_the_page_shows_each_outfall_of_annual_csv_and_fits_a_phone(page, directory, study):
@@ -92,7 +83,7 @@ def test_a_decade_shows_yearly_rates_return_periods_harm_and_a_broken_promise(pa
     study["storms"][2]["harms"] = ["adds 9 m3 of flooding"]
     study["policies"]["mesh"]["promises"]["P4"].update(
         verdict="BROKEN", violation_count=1, segments=[{"name": "mesh-0-39", "start_s": 0, "example": "x"}])
-    open_edited_page(page, directory, study)
+    open_edited_page(page, directory / "study.html", study)
     mesh_ml = study["policies"]["mesh"]["water"]["river_spill_ml"]
     assert page.read_text("h1").endswith(f"to {format_m3(mesh_ml / 10)} m³ a year")
     assert page.read_table(".floods") == [["J1", "2", "4", "5.0", "2.5", "8", "9"]]

@@ -31,9 +31,9 @@ double sum_rain_mm(const Model& model, uint32_t gauge, int64_t start_ms, int64_t
 
 TEST(ModelRain, AGaugeWithoutARecordOrWithAGapTakesTheRainOfTheOthers) {
   Model model = make_gauge_model();
-  const std::vector<RainSpan> first{
+  const std::vector<GaugeInterval> first{
       {-kHourMs, 0, 3, true}, {0, kHourMs, 10, true}, {kHourMs, 2 * kHourMs, 0, false}};
-  const std::vector<RainSpan> second{{0, kHourMs, 20, true}, {kHourMs, 2 * kHourMs, 6, true}};
+  const std::vector<GaugeInterval> second{{0, kHourMs, 20, true}, {kHourMs, 2 * kHourMs, 6, true}};
   const RainTransfer transfer =
       transfer_recorded_rain(std::array{GaugeRecord{0, first}, GaugeRecord{2, second}}, model);
   EXPECT_THAT(transfer.unmeasured_gauges, ElementsAre("G1"));
@@ -46,8 +46,8 @@ TEST(ModelRain, AGaugeWithoutARecordOrWithAGapTakesTheRainOfTheOthers) {
 
 TEST(ModelRain, ALowerBoundIsUsedWhereNoRecordIsComplete) {
   Model model = make_gauge_model();
-  const std::vector<RainSpan> spans{{30'000, 90'000, 2, false}, {90'000, 90'000, 1, false}};
-  transfer_recorded_rain(std::array{GaugeRecord{0, spans}}, model);
+  const std::vector<GaugeInterval> intervals{{30'000, 90'000, 2, false}, {90'000, 90'000, 1, false}};
+  transfer_recorded_rain(std::array{GaugeRecord{0, intervals}}, model);
   EXPECT_NEAR(sum_rain_mm(model, 2, 0, 2 * kHourMs), 3, 1e-4);
 }
 

@@ -28,19 +28,20 @@ void visit_minutes(std::vector<RecordedMinute>& minutes, int64_t start_ms, int64
   }
 }
 
-std::vector<RecordedMinute> resample_record(std::span<const RainSpan> spans, int64_t minute_count) {
+std::vector<RecordedMinute> resample_record(std::span<const GaugeInterval> intervals, int64_t minute_count) {
   std::vector<RecordedMinute> minutes(minute_count);
-  for (const RainSpan& span : spans) {
-    const int64_t wet_ms = std::max<int64_t>(span.end_ms - span.start_ms, 1);
-    visit_minutes(minutes, span.end_ms - wet_ms, span.end_ms,
-                  [&](RecordedMinute& minute, int64_t overlap_ms) {
-                    minute.depth_mm += static_cast<float>(span.depth_mm * static_cast<double>(overlap_ms) /
-                                                          static_cast<double>(wet_ms));
-                  });
-    if (span.is_complete) {
-      visit_minutes(minutes, span.start_ms, span.end_ms, [](RecordedMinute& minute, int64_t overlap_ms) {
-        minute.complete_ms += static_cast<int32_t>(overlap_ms);
-      });
+  for (const GaugeInterval& interval : intervals) {
+    const int64_t wet_ms = std::max<int64_t>(interval.end_ms - interval.start_ms, 1);
+    visit_minutes(
+        minutes, interval.end_ms - wet_ms, interval.end_ms, [&](RecordedMinute& minute, int64_t overlap_ms) {
+          minute.depth_mm += static_cast<float>(interval.depth_mm * static_cast<double>(overlap_ms) /
+                                                static_cast<double>(wet_ms));
+        });
+    if (interval.is_complete) {
+      visit_minutes(minutes, interval.start_ms, interval.end_ms,
+                    [](RecordedMinute& minute, int64_t overlap_ms) {
+                      minute.complete_ms += static_cast<int32_t>(overlap_ms);
+                    });
     }
   }
   return minutes;
@@ -93,7 +94,7 @@ RainTransfer transfer_recorded_rain(std::span<const GaugeRecord> records, Model&
   std::vector<bool> is_wet(minute_count);
   for (const GaugeRecord& record : records) {
     const std::vector<RecordedMinute>& minutes =
-        resampled.emplace_back(resample_record(record.spans, minute_count));
+        resampled.emplace_back(resample_record(record.intervals, minute_count));
     double& depth_mm = transfer.depths_mm.emplace_back();
     int64_t& gap_ms = transfer.gap_durations_ms.emplace_back();
     for (int64_t index = 0; index < minute_count; ++index) {

@@ -13,7 +13,7 @@ namespace stormmesh {
 
 struct GaugeRecord {
   uint32_t gauge = 0;  // The model's gauge that stands at the recording site.
-  std::span<const RainSpan> spans;
+  std::span<const GaugeInterval> intervals;
 };
 
 struct RainTransfer {

@@ -17,16 +17,17 @@ constexpr int64_t kMaxDayCount = 366;
 
 // A gauge logs a tip within a minute, but dry weather only on the hour. So the time since its last record was
 // dry for as long as its site has reported a working gauge and a log without backlog.
-void complete_last_span(const SiteStatus& status, int64_t origin_ms, std::vector<RainSpan>& spans) {
-  if (spans.size() < 2 || spans.back().is_complete || spans.back().depth_mm > 0 ||
-      !spans.rbegin()[1].is_complete || !status.time_ms || status.backlog_count > 0 ||
+void complete_last_interval(const SiteStatus& status, int64_t origin_ms,
+                            std::vector<GaugeInterval>& intervals) {
+  if (intervals.size() < 2 || intervals.back().is_complete || intervals.back().depth_mm > 0 ||
+      !intervals.rbegin()[1].is_complete || !status.time_ms || status.backlog_count > 0 ||
       has_alarm(status, AlarmCode::kRainGaugeFault) || has_alarm(status, AlarmCode::kPlcFailure)) {
     return;
   }
-  const RainSpan last = spans.back();
+  const GaugeInterval last = intervals.back();
   const int64_t reported_ms = *status.time_ms - origin_ms;
   if (reported_ms > last.start_ms && reported_ms <= last.start_ms + kHourLengthMs) {
-    spans.back() = {last.start_ms, std::min(last.end_ms, reported_ms), 0, true};
+    intervals.back() = {last.start_ms, std::min(last.end_ms, reported_ms), 0, true};
   }
 }
 
@@ -36,12 +37,12 @@ void read_rain(const DeploymentHistory& history, TimeRange range, RecordedPeriod
     if (history.get_catalogue().at(gauge.site).is_retired && gauge.sum_rain(range).complete_ms == 0) {
       continue;
     }
-    std::vector<RainSpan>& spans = period.sites[gauge.site].rain.emplace();
-    for (const auto& interval : gauge.intervals) {
-      spans.push_back({interval.start_ms - range.from_ms, interval.end_ms - range.from_ms, interval.depth_mm,
-                       interval.is_complete});
+    std::vector<GaugeInterval>& intervals = period.sites[gauge.site].rain.emplace(gauge.intervals);
+    for (GaugeInterval& interval : intervals) {
+      interval.start_ms -= range.from_ms;
+      interval.end_ms -= range.from_ms;
     }
-    complete_last_span(statuses.at(gauge.site), range.from_ms, spans);
+    complete_last_interval(statuses.at(gauge.site), range.from_ms, intervals);
   }
 }
 

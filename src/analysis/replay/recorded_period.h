@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "analysis/report/recorded_rain.h"
 #include "core/protocol/record.h"
 #include "operations/deployment/deployment.h"
 #include "operations/deployment/period_options.h"
@@ -15,13 +16,6 @@ namespace stormmesh {
 
 // Soil remembers rain for weeks, so a replay reads this much of it before its period.
 inline constexpr int64_t kRainHistoryMs = int64_t{30} * 24 * 3'600'000;
-
-struct RainSpan {
-  int64_t start_ms = 0;
-  int64_t end_ms = 0;
-  double depth_mm = 0;
-  bool is_complete = false;  // Otherwise `depth_mm` is a lower bound.
-};
 
 struct ModeChange {
   int64_t time_ms = 0;
@@ -34,7 +28,7 @@ std::optional<SiteMode> find_commissioned_mode(OperatingMode mode);
 struct RecordedSite {
   std::string name;
   // Ascending, from up to kRainHistoryMs before the period. Empty for a site without a gauge.
-  std::optional<std::vector<RainSpan>> rain;
+  std::optional<std::vector<GaugeInterval>> rain;
   std::vector<ModeChange> modes;  // In the order of its log, from the last one before the period.
 };
 
