@@ -15,16 +15,17 @@ A shadow pilot ended without a saving, and a site in control could not prove one
 ## Seeds
 
 The pilot's own storm spills 3,766 to 3,996 m3 over eight seeds, which is more than the 5% within which a replay should meet a rehearsal. The replay therefore averages three seeds and shows their range. A
-rehearsal is itself one draw, so the test uses a shower whose seeds differ by 2%. Showers of 8 to 14 mm/h for under an hour were no use: control saved all of their spill.
+rehearsal is itself one draw, so the test needs a shower whose seeds agree. Showers of 6 to 9 mm of rain were no use: control saved nearly all of their spill.
+The first choice, 16 mm/h for 40 minutes, spilled 9% more in 2 of 88 runs over seeds and times of day. With 12 mm/h for an hour, 84 runs agree within 0.1% at each time of day, so the test has about that.
 
-| rehearsal of that shower | true spill, m3 | replay, m3 | lowest efficiency of 10 sites |
+| rehearsal | true spill, m3 | replay, m3 | lowest efficiency of 10 sites |
 | --- | ---: | ---: | ---: |
-| in control, at 100 times real time | 2,012 | 2,034 | 0.95 |
-| a longer one in shadow mode, at 200 times | 4,142 | 4,135 | 0.99 |
+| 16 mm/h for 40 minutes in control, at 100 times real time | 2,012 | 2,034 | 0.95 |
+| 14 mm/h for an hour in shadow mode, at 200 times | 4,142 | 4,135 | 0.99 |
 
 ## The time of day
 
-A rehearsal used to start at the model's own start time, while its sites logged the real one. A replay has only the real one, and the pilot's sewage varies through the day: the same shower spills 2,498 m3 at 03:00 and
+A rehearsal used to start at the model's own start time, while its sites logged the real one. A replay has only the real one, and the pilot's sewage varies through the day: a shower spills 2,498 m3 at 03:00 and
 2,667 m3 at 09:00, without control. A note from the rehearsal to the replay would have hidden that, and tested a path that no real deployment takes. The rehearsal's plant now follows the deployment's calendar.
 
 ## Wrong guesses

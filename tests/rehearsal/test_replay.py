@@ -12,7 +12,7 @@ from analysis.browser import PHONE_SIZE, Page, start_chromium  # noqa: E402
 from deployment.conftest import pilot, replace_text, wait_until  # noqa: E402, F401
 
 # A shower, of which control saves about a seventh of the spill. RG1 and RG3 are the pilot's gauges.
-RAIN = "minute,RG1,RG2,RG3,RG4\n0,0,0,0,0\n15,15,0,16.5,0\n55,0,0,0,0\n"
+RAIN = "minute,RG1,RG2,RG3,RG4\n0,0,0,0,0\n15,11,0,12,0\n75,0,0,0,0\n"
 
 
 def rehearse_storm(pilot, mode, speed, tables=""):  # noqa: F811
@@ -25,10 +25,10 @@ def rehearse_storm(pilot, mode, speed, tables=""):  # noqa: F811
         pilot.start_program(name)
     for name in pilot.list_sites():
         wait_until(lambda: pilot.read_log(name))
-    output = pilot.run_command("rehearse", pilot.path / "storm.toml", "--duration-h", 2,
+    output = pilot.run_command("rehearse", pilot.path / "storm.toml", "--duration-h", 2.5,
                                "--out", pilot.path / "plant")
     summary = json.loads((pilot.path / "plant/summary.json").read_text())
-    wait_until(lambda: pilot.query("SELECT 1 FROM levels WHERE time_ms > ?", summary["start_ms"] + 7_200_000))
+    wait_until(lambda: pilot.query("SELECT 1 FROM levels WHERE time_ms > ?", summary["start_ms"] + 9_000_000))
     return summary["water"]["river_spill_ml"], re.search(r"--from \S+ --to \S+", output)[0].split()
 
 
@@ -51,7 +51,7 @@ def test_the_replay_of_a_controlled_storm_has_its_spill_and_fits_its_levels(pilo
     assert 0 < true_spill_ml < 0.92 * cases["passive"]["river_spill_ml"]
     assert replay["answer"].startswith("Control saved") and replay["controlled_site_count"] == 4
     assert {gauge["site"]: gauge["depth_mm"] for gauge in replay["gauges"]} == pytest.approx(
-        {"N3": 11, "N7": 10}, abs=0.21)
+        {"N3": 12, "N7": 11}, abs=0.21)
     assert all(site["fit"]["sample_count"] > 0 for site in replay["sites"])
     # The tanks are still full when the period ends. A busy machine can leave a gap before the rain.
     assert list_qualifications(replay).keys() - {"rain_gap"} == {"held_water"}
@@ -75,7 +75,7 @@ def test_the_replay_of_a_controlled_storm_has_its_spill_and_fits_its_levels(pilo
 
 
 def test_a_shadow_pilot_gets_its_possible_saving_which_a_gap_or_a_wrong_model_qualifies(pilot):  # noqa: F811
-    fault = '[[fault]]\nkind = "rain_gauge_dead"\nsites = ["N7"]\nstart_s = 4500\nduration_s = 1200\n'
+    fault = '[[fault]]\nkind = "rain_gauge_dead"\nsites = ["N7"]\nstart_s = 5400\nduration_s = 1200\n'
     true_spill_ml, period = rehearse_storm(pilot, "shadow", 200, fault)
     replay = replay_period(pilot, *period, "--seeds", 1)
     cases = replay["cases"]
