@@ -23,6 +23,9 @@ The first choice, 16 mm/h for 40 minutes, spilled 9% more in 2 of 88 runs over s
 | 16 mm/h for 40 minutes in control, at 100 times real time | 2,012 | 2,034 | 0.95 |
 | 14 mm/h for an hour in shadow mode, at 200 times | 4,142 | 4,135 | 0.99 |
 
+At a load of over 200 on 32 cores, two of seven rehearsals stalled: watchdogs took the gates back, and the plant spilled 7 and 8% more than the replay, which claimed the full saving.
+A real outage would do the same, so a fallback or a hardware trip in wet weather now qualifies the saving. The test compares the spill only of a rehearsal that did not stall.
+
 ## The time of day
 
 A rehearsal used to start at the model's own start time, while its sites logged the real one. A replay has only the real one, and the pilot's sewage varies through the day: a shower spills 2,498 m3 at 03:00 and

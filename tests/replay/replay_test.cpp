@@ -57,15 +57,29 @@ TEST(OperatedMode, OnlyWetWeatherCounts) {
                                   {9 * kHourMs, OperatingMode::kMesh},
                                   {10 * kHourMs, OperatingMode::kSafety},
                                   {14 * kHourMs, OperatingMode::kLockout}};
-  OperatedMode operated = find_operated_mode(changes, wet);
+  OperatedMode operated = find_operated_mode({.modes = changes}, wet);
   EXPECT_EQ(operated.mode, SiteMode::kMesh);
   EXPECT_FALSE(operated.has_changed || operated.has_order);
   changes[2] = {11 * kHourMs, OperatingMode::kShadow};
   changes[3].time_ms = 12 * kHourMs;
-  operated = find_operated_mode(changes, wet);
+  operated = find_operated_mode({.modes = changes}, wet);
   EXPECT_EQ(operated.mode, SiteMode::kShadow);
   EXPECT_TRUE(operated.has_changed && operated.has_order);
   EXPECT_EQ(find_operated_mode({}, wet).mode, std::nullopt);
+}
+
+TEST(OperatedMode, AFallbackOrATripInWetWeatherIsAnInterruption) {
+  const std::vector<RainInterval> wet{{kHourMs, 2 * kHourMs}};
+  const auto is_interrupted = [&](int64_t fallback_end_ms, int64_t trip_ms) {
+    return find_operated_mode(
+               {.modes = {{0, OperatingMode::kFallback}, {fallback_end_ms, OperatingMode::kMesh}},
+                .trip_times_ms = {trip_ms}},
+               wet)
+        .has_interruption;
+  };
+  EXPECT_FALSE(is_interrupted(kHourMs + kMinuteMs, 0));
+  EXPECT_TRUE(is_interrupted(kHourMs + 5 * kMinuteMs, 0));
+  EXPECT_TRUE(is_interrupted(0, kHourMs));
 }
 
 TEST(LevelFit, IsPoorOnlyIfTheErrorIsLargeAndUnexplained) {

@@ -21,10 +21,11 @@ int64_t sum_overlap_ms(std::span<const RainInterval> intervals, int64_t start_ms
 
 }  // namespace
 
-OperatedMode find_operated_mode(std::span<const ModeChange> changes,
-                                std::span<const RainInterval> wet_intervals) {
+OperatedMode find_operated_mode(const RecordedSite& site, std::span<const RainInterval> wet_intervals) {
+  const std::vector<ModeChange>& changes = site.modes;
   std::map<SiteMode, int64_t> durations_ms;
   int64_t ordered_ms = 0;
+  int64_t fallback_ms = 0;
   std::optional<SiteMode> mode;
   for (size_t index = 0; index < changes.size(); ++index) {
     const ModeChange& change = changes[index];
@@ -38,14 +39,20 @@ OperatedMode find_operated_mode(std::span<const ModeChange> changes,
     }
     ordered_ms +=
         change.mode == OperatingMode::kOverride || change.mode == OperatingMode::kLockout ? wet_ms : 0;
+    fallback_ms += change.mode == OperatingMode::kFallback ? wet_ms : 0;
   }
+  const auto is_wet = [&](int64_t time_ms) {
+    return sum_overlap_ms(wet_intervals, time_ms, time_ms + 1) > 0;
+  };
   const auto get_duration_ms = [](const auto& entry) { return entry.second; };
   return {.mode = mode ? std::optional(std::ranges::max_element(durations_ms, {}, get_duration_ms)->first)
                        : std::nullopt,
           .has_changed =
               std::ranges::count_if(durations_ms,
                                     [](const auto& entry) { return entry.second >= kMinModeDurationMs; }) > 1,
-          .has_order = ordered_ms >= kMinModeDurationMs};
+          .has_order = ordered_ms >= kMinModeDurationMs,
+          .has_interruption =
+              fallback_ms >= kMinModeDurationMs || std::ranges::any_of(site.trip_times_ms, is_wet)};
 }
 
 }  // namespace stormmesh

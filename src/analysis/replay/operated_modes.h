@@ -14,11 +14,11 @@ namespace stormmesh {
 struct OperatedMode {
   std::optional<SiteMode> mode;  // The one that it had for longest. Empty if it has logged none.
   bool has_changed = false;
-  bool has_order = false;  // An override or a lockout.
+  bool has_order = false;         // An override or a lockout.
+  bool has_interruption = false;  // A fallback or a hardware trip.
 };
 
 // `wet_intervals` ascend, within the period.
-OperatedMode find_operated_mode(std::span<const ModeChange> changes,
-                                std::span<const RainInterval> wet_intervals);
+OperatedMode find_operated_mode(const RecordedSite& site, std::span<const RainInterval> wet_intervals);
 
 }  // namespace stormmesh

@@ -98,6 +98,10 @@ PageJson list_qualifications(const PageJson& replay) {
       select_names(sites, "name", [](const PageJson& site) { return site["has_changed_mode"] == true; }));
   add_names("order", "an override or a lockout was in force in wet weather at {}, which the model lacks.",
             select_names(sites, "name", [](const PageJson& site) { return site["has_order"] == true; }));
+  add_names(
+      "interruption",
+      "control fell back or was tripped in wet weather at {}, so it may have saved less than the model.",
+      select_names(sites, "name", [](const PageJson& site) { return site["has_interruption"] == true; }));
   add_names("expired_series", "the model's time series {} do not cover the period.",
             replay["expired_series"]);
   add_text("held_water",

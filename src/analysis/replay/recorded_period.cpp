@@ -66,6 +66,14 @@ std::vector<ModeChange> read_modes(Database& database, SiteIndex site, TimeRange
   }
 }
 
+void read_trips(Database& database, TimeRange range, RecordedPeriod& period) {
+  database.scan_records({.kind = RecordKind::kAlarm, .period = range}, [&](const StoredRecord& stored) {
+    if (AlarmCode{stored.record.detail} == AlarmCode::kHardwareTrip && stored.record.amount == 1) {
+      period.sites.at(stored.site).trip_times_ms.push_back(stored.record.time_ms - range.from_ms);
+    }
+  });
+}
+
 MeteredSpill sum_spills(const OutfallSpills& outfall) {
   MeteredSpill total{.is_complete = !outfall.unknown_from_ms && outfall.unknown_intervals.empty()};
   for (const Spill& spill : outfall.spills) {
@@ -105,6 +113,7 @@ RecordedPeriod read_recorded_period(const Deployment& deployment, const PeriodOp
     period.sites.push_back({.name = site.name, .modes = read_modes(database, period.sites.size(), range)});
   }
   read_rain(history, range, period);
+  read_trips(database, range, period);
   const auto add_level = [&](const LevelRow& row) {
     if (row.depth_mm && row.actuator_index.value_or(0) == 0) {
       period.levels.push_back(

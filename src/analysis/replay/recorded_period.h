@@ -29,7 +29,8 @@ struct RecordedSite {
   std::string name;
   // Ascending, from up to kRainHistoryMs before the period. Empty for a site without a gauge.
   std::optional<std::vector<GaugeInterval>> rain;
-  std::vector<ModeChange> modes;  // In the order of its log, from the last one before the period.
+  std::vector<ModeChange> modes;       // In the order of its log, from the last one before the period.
+  std::vector<int64_t> trip_times_ms;  // At which the hardware took an actuator back.
 };
 
 struct LevelSample {

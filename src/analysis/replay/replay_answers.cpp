@@ -110,6 +110,7 @@ PageJson describe_sites(const ReplayModel& model, const ReplayOutcome& operated)
                             : PageJson()},
          {"has_changed_mode", mode.has_changed},
          {"has_order", mode.has_order},
+         {"has_interruption", mode.has_interruption},
          {"fit", describe_fit(fits[site])}});
   }
   return sites;

@@ -119,7 +119,7 @@ ReplayModel make_replay_model(const Deployment& deployment, const std::filesyste
   model.modes.resize(model.city.sites.size());
   for (size_t site = 0; site < period.sites.size(); ++site) {
     if (site_indices[site] != kNoSite) {
-      model.modes[site_indices[site]] = find_operated_mode(period.sites[site].modes, wet_intervals);
+      model.modes[site_indices[site]] = find_operated_mode(period.sites[site], wet_intervals);
     }
   }
   model.levels = std::move(period.levels);
