@@ -67,13 +67,18 @@ std::vector<std::filesystem::path> write_deployment_report(const std::filesystem
                                  history.read_spills(), history.read_rain(period)};
   std::map<size_t, SiteCounts> counts;
   RevocationCounter revocations;
-  reader.get_database().scan_records({.period = history.get_record_period()},
-                                     [&](const StoredRecord& stored) {
-                                       revocations.add_record(stored);
-                                       SiteCounts& site_counts = counts[stored.site];
-                                       ++site_counts.by_kind.at(static_cast<size_t>(stored.record.kind));
-                                       site_counts.last_record_ms = stored.record.time_ms;
-                                     });
+  const LogVerification verification =
+      read_log_verification(reader.get_database(), history.get_record_period(), [&](const RecordRow& row) {
+        const StoredRecord& stored = row.stored;
+        if (row.is_damaged()) {
+          throw DamagedRecordError(reader.get_database().get_connection().get_name(), stored.site,
+                                   stored.record.key);
+        }
+        revocations.add_record(stored);
+        SiteCounts& site_counts = counts[stored.site];
+        ++site_counts.by_kind.at(static_cast<size_t>(stored.record.kind));
+        site_counts.last_record_ms = stored.record.time_ms;
+      });
 
   const int64_t duration_ms = period.to_ms - period.from_ms;
   const int64_t start_unix_s = spill_return.start_unix_s + period.from_ms / 1000;
@@ -82,7 +87,7 @@ std::vector<std::filesystem::path> write_deployment_report(const std::filesystem
   data["duration_s"] = duration_ms / 1000;
   data["rain"] = spill_return.describe_rain();
   data["revocations"] = revocations.describe_revocations(catalogue.size(), {});
-  data["log_verification"] = describe_log_verification(reader, period.from_ms, history.get_record_period());
+  data["log_verification"] = describe_log_verification(verification, period.from_ms);
   data.update(describe_storage_file(directory));
   const std::vector<SiteStatus> statuses = reader.read_statuses();
   for (size_t site = 0; site < catalogue.size(); ++site) {

@@ -200,7 +200,8 @@ class ReportWriter {
     if (exists(path)) {
       const HistorianReader reader(path);
       require_own_historian(reader, path);
-      data_["log_verification"] = describe_log_verification(reader, 0);
+      data_["log_verification"] =
+          describe_log_verification(read_log_verification(reader.get_database(), {}), 0);
       return read_run_log(reader, frames_, city ? std::span(city->scenario.faults) : std::span<const Fault>(),
                           get_duration_ms(), events_from_ms);
     }

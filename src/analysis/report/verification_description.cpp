@@ -2,11 +2,9 @@
 
 #include <map>
 
-#include "services/historian/integrity/log_verification.h"
-
 namespace stormmesh {
 
-PageJson describe_log_verification(const HistorianReader& reader, int64_t start_ms, TimeRange period) {
+PageJson describe_log_verification(const LogVerification& verification, int64_t start_ms) {
   struct SiteCounts {
     int64_t unverified_end_count = 0;
     int64_t lost_end_count = 0;
@@ -14,7 +12,6 @@ PageJson describe_log_verification(const HistorianReader& reader, int64_t start_
     int64_t last_ms = INT64_MIN;
   };
   std::map<std::string, SiteCounts> counts_by_site;
-  const LogVerification verification = read_log_verification(reader.get_database(), period);
   for (const EpochEnd& end : verification.epoch_ends) {
     if (end.state == "unverified" || end.state == "lost") {
       SiteCounts& counts = counts_by_site[end.site];

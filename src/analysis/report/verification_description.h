@@ -3,11 +3,11 @@
 #include <cstdint>
 
 #include "operations/page/page.h"
-#include "services/historian/historian_reader.h"
+#include "services/historian/integrity/log_verification.h"
 
 namespace stormmesh {
 
 // `LogVerification` in web/src/data.ts. Its times count from `start_ms`.
-PageJson describe_log_verification(const HistorianReader& reader, int64_t start_ms, TimeRange period = {});
+PageJson describe_log_verification(const LogVerification& verification, int64_t start_ms);
 
 }  // namespace stormmesh

@@ -19,9 +19,13 @@ struct SitePeriod {
   bool lacks_checksum = false;
 };
 
-std::map<SiteIndex, SitePeriod> scan_period(Database& database, size_t site_count, TimeRange period) {
+std::map<SiteIndex, SitePeriod> scan_period(Database& database, size_t site_count, TimeRange period,
+                                            const RowVisitor& visit) {
   std::map<SiteIndex, SitePeriod> sites;
   database.get_records().scan_rows({.period = period}, [&](const RecordRow& row) {
+    if (visit) {
+      visit(row);
+    }
     const Record& record = row.stored.record;
     if (row.stored.site >= site_count) {
       return;
@@ -94,10 +98,10 @@ GROUP BY site_id)sql");
 
 }  // namespace
 
-LogVerification read_log_verification(Database& database, TimeRange period) {
+LogVerification read_log_verification(Database& database, TimeRange period, const RowVisitor& visit) {
   const Catalogue catalogue = read_stored_catalogue(database);
   LogVerification verification{.unverified_ranges = count_unverified_levels(database, catalogue, period)};
-  for (const auto& [site, logged] : scan_period(database, catalogue.size(), period)) {
+  for (const auto& [site, logged] : scan_period(database, catalogue.size(), period, visit)) {
     for (const Record& last : logged.last_records) {
       const std::vector<RecordRow> next = database.get_records().read_rows_after(site, last.key, 1);
       if (next.empty() || next[0].stored.record.key.epoch != last.key.epoch) {

@@ -33,7 +33,8 @@ struct LogVerification {
   std::vector<UnverifiedRange> unverified_ranges;  // By view and site.
 };
 
-// What those views have in `period`. A query of the views themselves would read the whole history.
-LogVerification read_log_verification(Database& database, TimeRange period);
+// What those views have in `period`. A query of the views themselves would read the whole history. It scans
+// the period's records by site and key, and passes each to `visit` if that is set.
+LogVerification read_log_verification(Database& database, TimeRange period, const RowVisitor& visit = {});
 
 }  // namespace stormmesh
