@@ -66,6 +66,17 @@ void merge_batch(const RowBatch<Row>& batch, std::vector<Row>& rows) {
   }
 }
 
+TEST_F(JournaledPlantTest, ARiseOfTheBootCountToAClockEpochIsOneInput) {
+  {
+    PlantProcess process(city, file);
+    process.journal.raise_boot_count(kJoinSite, 157'000'000);
+    process.journal.raise_boot_count(kJoinSite, 3);
+    process.journal.commit();
+  }
+  EXPECT_LT(file_size(file), 1000);
+  EXPECT_EQ(PlantProcess(city, file).plant->get_boot_count(kJoinSite), 157'000'000U);
+}
+
 TEST_F(JournaledPlantTest, P3APlantKilledManyTimesEndsExactlyLikeOneNeverKilled) {
   PlantProcess reference(city, directory.get_path() / "reference");
   std::vector<ActuationRow> actuations;

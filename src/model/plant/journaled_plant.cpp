@@ -7,7 +7,15 @@ namespace {
 
 // The first frame of the file is the plant's state, or empty to start from the warm-up. Each later
 // frame is a series of inputs: a kind, a site, and the other arguments of the call.
-enum class InputKind : uint8_t { kHeartbeat, kVersion1Command, kBoot, kAdvance, kSyncedKey, kCommand };
+enum class InputKind : uint8_t {
+  kHeartbeat,
+  kVersion1Command,
+  kBoot,
+  kAdvance,
+  kSyncedKey,
+  kCommand,
+  kBootCount
+};
 
 }  // namespace
 
@@ -49,6 +57,13 @@ CommandResult JournaledPlant::apply_command(SiteIndex site, const Command& comma
 uint32_t JournaledPlant::increment_boot_count(SiteIndex site) {
   append_input(InputKind::kBoot, site);
   return plant_.increment_boot_count(site);
+}
+
+void JournaledPlant::raise_boot_count(SiteIndex site, uint32_t boot_count) {
+  if (boot_count > plant_.get_boot_count(site)) {
+    append_input(InputKind::kBootCount, site, boot_count);
+    plant_.set_boot_count(site, boot_count);
+  }
 }
 
 void JournaledPlant::record_synced_key(SiteIndex site, RecordKey key) {
@@ -97,6 +112,10 @@ void JournaledPlant::replay_inputs(std::span<const std::byte> inputs) {
       plant_.record_heartbeat(site);
     } else if (kind == InputKind::kBoot) {
       plant_.increment_boot_count(site);
+    } else if (kind == InputKind::kBootCount) {
+      uint32_t boot_count = 0;
+      reader.transfer(boot_count);
+      plant_.set_boot_count(site, boot_count);
     } else if (kind == InputKind::kSyncedKey) {
       RecordKey key;
       reader.transfer(key);

@@ -30,6 +30,7 @@ class JournaledPlant {
   void record_heartbeat(SiteIndex site);
   CommandResult apply_command(SiteIndex site, const Command& command, int64_t now_ms);
   uint32_t increment_boot_count(SiteIndex site);
+  void raise_boot_count(SiteIndex site, uint32_t boot_count);
   void record_synced_key(SiteIndex site, RecordKey key);
   void advance();
 

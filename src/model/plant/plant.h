@@ -89,6 +89,7 @@ class Plant {
 
   // The hardware boot counter: returns the new epoch, from 1.
   uint32_t increment_boot_count(SiteIndex site) { return ++boot_counts_[site]; }
+  void set_boot_count(SiteIndex site, uint32_t boot_count) { boot_counts_[site] = boot_count; }
   uint32_t get_boot_count(SiteIndex site) const { return boot_counts_[site]; }
 
   // The I/O module keeps the largest key that its controller has reported durable, which exposes a rollback.

@@ -96,9 +96,7 @@ ModbusResult PlcShard::write_registers(Plc& plc, const ModbusRequest& request) {
   const int64_t now_ms = read_clock_ms();
   const PlcWrite write = plc.registers.decode_write(request, now_ms);
   if (const auto* boot = std::get_if<BootCountWrite>(&write)) {
-    while (context_.plant->get_boot_count(site) < boot->boot_count) {
-      context_.journal.increment_boot_count(site);
-    }
+    context_.journal.raise_boot_count(site, boot->boot_count);
     plc.commit_id = committer_.get_next_commit_id();
   } else if (const auto* key = std::get_if<RecordKey>(&write)) {
     context_.journal.record_synced_key(site, *key);
