@@ -1,6 +1,5 @@
 #include "core/protocol/site_hydraulics.h"
 
-#include <bit>
 #include <cmath>
 
 namespace stormmesh {
@@ -28,13 +27,8 @@ float PoolTable::interpolate(float depth_m) const {
 
 size_t PoolTable::find_interval(float depth_m) const {
   const float step = (depth_m - start_m) * intervals_per_m * kStepsPerInterval;
-  // A binary search without branches, which the noise of a reading would make unpredictable.
-  static_assert(std::has_single_bit(kIntervalCount));
-  size_t index = 0;
-  for (size_t stride = kIntervalCount / 2; stride > 0; stride /= 2) {
-    index += static_cast<float>(point_steps[index + stride]) <= step ? stride : 0;
-  }
-  return index;
+  return std::count_if(point_steps.begin() + 1, point_steps.end() - 1,
+                       [=](uint8_t point_step) { return static_cast<float>(point_step) <= step; });
 }
 
 void TableCursor::load_interval(const PoolTable& table, float x_m) {
