@@ -51,3 +51,11 @@ On Bellinge a plan had five gates that commissioning left to the model, and on A
 velocity head, and a new site changes the other controllers' draws, so either could "save" the 1 m3 that a candidate needs. Asking commissioning would
 catch only the first kind, and would tie siting to its rules. The plant's count of each gate's moves catches both, so a trial is rejected if one of its
 gates moves in no storm, and a plan if one never moves in the unbroken run.
+
+## On 2,400 sites the scatter is as large as a gate's saving
+
+A search for five gates on a generated city took 204 s on 32 cores: three rounds of 30 runs at about 50 s, and five steps of one to three runs. Those now
+share the idle cores as threads, and take 9 s each. It found three gates. Half of the listed candidates were gates that control never moved, and they "saved" from
+-215 to +452 m3, where the three chosen ones saved 169 to 424. One of those has 51 m3 of free volume. So at this size the ranking is largely noise, and one
+lucky baseline rejects good pipes for ever. The repair is to measure the scatter with several seeds of the current plan, and to repeat the best candidates on
+those seeds until their mean is clear of it. That was not built.
