@@ -74,3 +74,15 @@ A fourth mutant shows why a relay cannot lead an island by granting its share at
 
 On fe6f14e0, with the inlet dead for a month of Bellinge's rain, six new towns (seeds 770001 to 770006) saved 20,798 of 21,879 m3 and added no dry-weather overflow or flooding.
 In 23 towns under the storm `extreme`, a dead inlet, a dead relay, 10% dead and a power dip did no harm. So the gauges that an island no longer sees cost no flooding there.
+
+## Where a gauge stands
+
+A default gauge stood at the actuator with the most area of its own, which is anywhere in the tree. A site keeps its permit only while every relay to a gauge lives, so the site fewest hops from the catchment is better.
+
+| 230 cities, seeds 6001 to 6230 | saved without a fault, m3 | 10% dead | 3% dead | the inlet dead |
+| --- | --: | --: | --: | --: |
+| the actuator with the most area | 980,661 | 80.5% | 97.5% | 92.5% |
+| **the actuator fewest hops from the area** | 986,668 | 85.8% | 97.9% | 92.9% |
+
+Any site, with or without an actuator, did no better on 46 cities. The flooding of extreme storms is unchanged (1.31%), and isolated real events save 68.1% for 69.0%.
+With 46 cities the rows of 3% and of the inlet had moved by 4 points the other way, so a sample of 20 cannot decide a target.

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "common/small_city.h"
+#include "model/city/generator.h"
 #include "model/city/sites_file.h"
 #include "platform/support/input_error.h"
 
@@ -45,6 +46,39 @@ TEST(RainGaugeSites, EachUsedGaugeStandsAtAnActuatorInItsCatchmentWhateverTheRai
   EXPECT_THAT(list_gauge_names(parse_city(texts)), ElementsAre("GAUGE", "WIDE", ""));
   texts.rain_csv = "minute,GAUGE,WIDE,SPARE\n0,0,50,9\n10,0,0,0\n";
   EXPECT_THAT(list_gauge_names(parse_city(texts)), ElementsAre("GAUGE", "WIDE", ""));
+}
+
+// Over the catchment of `gauge`, in a city whose radio graph is a tree.
+double sum_area_times_hops(const City& city, uint32_t gauge, size_t site, size_t previous_site,
+                           int hop_count) {
+  double sum_m2 = 0;
+  for (const Subcatchment& subcatchment : city.model.subcatchments) {
+    if (subcatchment.gauge == gauge && city.logger_by_node[subcatchment.outlet_node] == site) {
+      sum_m2 += hop_count * subcatchment.area_m2;
+    }
+  }
+  for (const size_t neighbour : city.sites[site].neighbours) {
+    sum_m2 +=
+        neighbour == previous_site ? 0 : sum_area_times_hops(city, gauge, neighbour, site, hop_count + 1);
+  }
+  return sum_m2;
+}
+
+TEST(RainGaugeSites, AGaugeStandsAtTheActuatorFewestHopsFromItsCatchment) {
+  const City city =
+      parse_city(generate_city({.site_count = 120, .storm_count = 1, .has_irregularities = false}).texts);
+  int comparison_count = 0;
+  for (const Subcatchment& subcatchment : city.model.subcatchments) {
+    const size_t site = city.logger_by_node[subcatchment.outlet_node];
+    const size_t gauge_site =
+        std::ranges::find(city.sites, subcatchment.gauge, &Site::rain_gauge) - city.sites.begin();
+    if (!city.sites[site].actuators.empty() && city.sites[site].rain_gauge == kNoIndex) {
+      EXPECT_LE(sum_area_times_hops(city, subcatchment.gauge, gauge_site, gauge_site, 0),
+                sum_area_times_hops(city, subcatchment.gauge, site, site, 0) + 1);
+      ++comparison_count;
+    }
+  }
+  EXPECT_GT(comparison_count, 20);
 }
 
 TEST(RainGaugeSites, TheColumnReplacesTheDefaultsAndSurvivesARoundTrip) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
+#include <ranges>
 #include <tuple>
 
 #include "model/city/text.h"
@@ -80,18 +81,73 @@ std::vector<uint32_t> find_local_gauges(const City& city) {
   return gauges;
 }
 
+// A breadth-first spanning forest of the radio graph.
+struct RadioForest {
+  std::vector<uint16_t> root_first_order;
+  std::vector<uint16_t> parents;  // A root is its own parent.
+};
+
+RadioForest build_radio_forest(const City& city) {
+  RadioForest forest{.parents = std::vector<uint16_t>(city.sites.size(), kNoSiteIndex)};
+  std::vector<uint16_t>& order = forest.root_first_order;
+  for (size_t root = 0, index = 0; root < city.sites.size(); ++root) {
+    if (forest.parents[root] == kNoSiteIndex) {
+      order.push_back(forest.parents[root] = root);
+    }
+    for (; index < order.size(); ++index) {
+      for (const uint16_t neighbour : city.sites[order[index]].neighbours) {
+        if (forest.parents[neighbour] == kNoSiteIndex) {
+          forest.parents[neighbour] = order[index];
+          order.push_back(neighbour);
+        }
+      }
+    }
+  }
+  return forest;
+}
+
+// How well the radio connects a site to a catchment. Greater is better.
+struct Centrality {
+  double reachable_area_m2 = 0;
+  double saved_hops_m2 = 0;  // The sum of area times hops, from the root of its tree less from this site.
+
+  auto operator<=>(const Centrality&) const = default;
+};
+
+std::vector<Centrality> compute_centralities(const RadioForest& forest,
+                                             const std::map<uint16_t, double>& areas_m2) {
+  std::vector<double> subtree_areas_m2(forest.parents.size());
+  for (const auto& [site, area_m2] : areas_m2) {
+    subtree_areas_m2[site] = area_m2;
+  }
+  for (const uint16_t site : forest.root_first_order | std::views::reverse) {
+    subtree_areas_m2[forest.parents[site]] += forest.parents[site] == site ? 0 : subtree_areas_m2[site];
+  }
+  std::vector<Centrality> centralities(forest.parents.size());
+  for (const uint16_t site : forest.root_first_order) {
+    const auto [area_m2, saved_hops_m2] = centralities[forest.parents[site]];
+    centralities[site] = forest.parents[site] == site
+                             ? Centrality{subtree_areas_m2[site]}
+                             : Centrality{area_m2, saved_hops_m2 + 2 * subtree_areas_m2[site] - area_m2};
+  }
+  return centralities;
+}
+
 }  // namespace
 
 void place_rain_gauges(City& city) {
+  const RadioForest forest = build_radio_forest(city);
   const std::vector<std::map<uint16_t, double>> areas_m2 = sum_catchment_areas_m2(city);
   // A gauge with few candidate sites chooses first, so that one with many does not take its only site.
   std::vector<uint32_t> gauges(areas_m2.size());
   std::iota(gauges.begin(), gauges.end(), 0);
   std::ranges::stable_sort(gauges, {}, [&](uint32_t gauge) { return areas_m2[gauge].size(); });
   for (const uint32_t gauge : gauges) {
+    const std::vector<Centrality> centralities = compute_centralities(forest, areas_m2[gauge]);
     const auto best = std::ranges::max_element(areas_m2[gauge], {}, [&](const auto& candidate) {
       const Site& site = city.sites[candidate.first];
-      return std::tuple(site.rain_gauge == kNoIndex, !site.actuators.empty(), candidate.second);
+      return std::tuple(site.rain_gauge == kNoIndex, !site.actuators.empty(), centralities[candidate.first],
+                        candidate.second);
     });
     if (best != areas_m2[gauge].end() && city.sites[best->first].rain_gauge == kNoIndex) {
       city.sites[best->first].rain_gauge = gauge;

@@ -8,8 +8,8 @@
 namespace stormmesh {
 
 // Puts each gauge that feeds a subcatchment or RDII at a site in its catchment that has none yet, if there is
-// one. It prefers a site with an actuator, and then the site nearest to most of the gauge's area. The result
-// does not depend on the rain. Needs City::logger_by_node.
+// one. It prefers a site with an actuator, and then the site fewest radio hops from the gauge's area, which
+// fewest dead relays can cut off. The result does not depend on the rain. Needs City::logger_by_node.
 void place_rain_gauges(City& city);
 
 // Leaves a gauge at exactly the sites for which `has_gauge` is true, also in City::commissioning_city. A site
