@@ -185,3 +185,5 @@ The brief expects rain onset to saturate the airtime. Each hop aggregates, so no
 | one gateway, at the inlet | 17%, 110 s | 25%, 20 s |
 
 The example therefore shows collisions and news beyond 60 s. Saturation would need a mode that forwards each site's report by itself, which was not built.
+
+`sending = "eager"` saturates it with no code in the controller: commissioning sets the storm's intervals to 20 ms. On 240 sites under CSMA, 40% of the frames collide and the logs end 845 s late, for 185. The news is no fresher.

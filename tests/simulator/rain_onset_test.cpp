@@ -51,6 +51,13 @@ TEST(RainOnset, ShippedScheduleKeepsDownstreamStateFreshWithoutCollisions) {
   EXPECT_LE(statistics.peak_airtime_fraction, 0.25);
 }
 
+TEST(RainOnset, EagerSendingSaturatesTheChannel) {
+  const SiteStatistics eager = run_onset(RadioAccess::kCsma, RadioSending::kEager);
+  EXPECT_GT(eager.collision_count, eager.frame_count / 5);
+  EXPECT_GT(eager.peak_airtime_fraction,
+            3 * run_onset(RadioAccess::kCsma, RadioSending::kUrgency).peak_airtime_fraction);
+}
+
 TEST(RainOnset, PeriodicSendingIsTooSlowEvenWithScheduledSlots) {
   const SiteStatistics statistics = run_onset(RadioAccess::kSlots, RadioSending::kPeriodic);
   EXPECT_GT(statistics.news_ages.compute_percentile_s(0.99), 1.5 * kDownstreamStateAgeLimitS);

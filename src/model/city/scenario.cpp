@@ -119,7 +119,7 @@ void read_radio(TomlTableReader& table, RadioSettings& radio) {
   table.read_number("burst_s", {0, 3600}, radio.burst_s);
   table.read_range("hop_delay_s", {0, 600}, radio.hop_delay_s);
   table.read_choice("access", {"slots", "csma"}, radio.access);
-  table.read_choice("sending", {"urgency", "periodic", "economy"}, radio.sending);
+  table.read_choice("sending", {"urgency", "periodic", "economy", "eager"}, radio.sending);
   table.read_choice("statuses", {"periodic", "on_change"}, radio.statuses);
 }
 

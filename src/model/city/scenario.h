@@ -29,7 +29,9 @@ enum class RadioAccess : uint8_t { kSlots, kCsma };
 // downstream state at rain onset. Choose it only to compare; see journal/send-schedule.md. kEconomy keeps the
 // dry weather rate of downstream state in storms, which saves a sixth of the frames. It is off because it
 // adds 10 s to the p99 age of downstream state. Choose it for sites on batteries; see the same entry.
-enum class RadioSending : uint8_t { kUrgency, kPeriodic, kEconomy };
+// kEager sends in every slot of a storm, which saturates the channel and gains no news. Choose it only to
+// compare.
+enum class RadioSending : uint8_t { kUrgency, kPeriodic, kEconomy, kEager };
 // kOnChange leaves out a storm's statuses that repeat the last, which saves 6% of the frames and 4% of the
 // simulator's time. It is off because it raises the p99 age of a level on the dashboard from 180 to 315 s.
 // Choose it for sites on batteries, or for a study without a dashboard; see journal/status-on-change.md.

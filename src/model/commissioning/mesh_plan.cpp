@@ -11,6 +11,7 @@
 namespace stormmesh {
 namespace {
 
+constexpr ShortDuration kEagerInterval = std::chrono::milliseconds(20);
 // journal/send-schedule.md has the measurements behind these constants.
 constexpr double kMinIntervalS = 0.4;
 // Ten sites in one neighbourhood then stay within a quarter of its airtime.
@@ -156,6 +157,10 @@ void set_intervals(const RadioSettings& radio, const Subtree& subtree, SiteConfi
   mesh.dry_weather = make_intervals(kDryWeatherFirstRepeat, kDryWeatherMaxRepeat);
   mesh.storm = radio.sending == RadioSending::kEconomy ? mesh.dry_weather
                                                        : make_intervals(kStormFirstRepeat, kStormMaxRepeat);
+  if (radio.sending == RadioSending::kEager) {
+    mesh.storm = {.downstream_state = {kEagerInterval, kEagerInterval, kEagerInterval},
+                  .report = kEagerInterval};
+  }
 }
 
 }  // namespace
