@@ -45,3 +45,12 @@ made that site hand over. So a surge passes for runoff, and it travels both ways
 may not have been the cause. A false revocation loses stored water and floods nothing, but the estimate should average over the reach's period of oscillation.
 
 With cells of 2 to 10 minutes and 30 to 120 mm/h at each gauge (`--short-cells`), under the faults of `--rain-gauges` and the graded revocations, 300 seeds raised no false alarm either.
+
+## Two false handovers without a fault
+
+Of 1,380 generated storms, 10 failed part 6, and the audit was right each time.
+
+| storms | cause | fix |
+| --: | --- | --- |
+| 8 | Under a patch of rain, one covering gauge was wet and one dry. A loss burst hid the wet one for one decision, the highest level was then "dry", and that had no expiry time. | A wet gauge counts for 4 minutes, as any evidence does. |
+| 2 | Water that drained from upstream passed for runoff for under a minute, which expired the permit at once under dry gauges. | Such gauges only stop vouching, so the same 4 minutes apply. |

@@ -1,6 +1,7 @@
 // From a gauge's tips to its level, and from the levels and the runoff to a site's permit.
 #include "core/controller/control/rain_permit.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "control/test_tank.h"
@@ -154,9 +155,26 @@ TEST_F(RainPermitTest, ADryGaugeDoesNotVouchWhileTheRunoffShowsRain) {
   state.local_inflow_m3s = 0.3F * kFloodFlowM3s;
   EXPECT_EQ(get_state_after(600), PermitState::kHeld);
   set_levels(kNoRain);
+  EXPECT_EQ(get_state_after(230), PermitState::kHeld);
   EXPECT_EQ(get_state_after(10), PermitState::kExpired);
   state.local_inflow_m3s = config.reach.dry_flow_m3s;
   EXPECT_EQ(get_state_after(60), PermitState::kDry);
+}
+
+TEST_F(RainPermitTest, ABriefRunoffUnderDryGaugesExpiresNothing) {
+  set_levels(kNoRain);
+  EXPECT_EQ(get_state_after(600), PermitState::kDry);
+  state.local_inflow_m3s = 0.3F * kFloodFlowM3s;
+  EXPECT_EQ(get_state_after(180), PermitState::kDry);
+}
+
+TEST_F(RainPermitTest, ALossBurstThatLeavesOnlyADryGaugeKeepsThePermit) {
+  view.rain.raise_level(kNearZone + 1, kNoRain);
+  EXPECT_EQ(get_state_after(600), PermitState::kHeld);
+  set_levels(kUnknownRain);
+  view.rain.raise_level(kNearZone + 1, kNoRain);
+  EXPECT_EQ(get_state_after(230), PermitState::kHeld);
+  EXPECT_EQ(get_state_after(10), PermitState::kDry);
 }
 
 TEST_F(RainPermitTest, TheRunoffRevokesEvenASiteThatNeedsNoPermit) {
@@ -168,6 +186,15 @@ TEST_F(RainPermitTest, TheRunoffRevokesEvenASiteThatNeedsNoPermit) {
   state.local_inflow_m3s = 0;
   EXPECT_EQ(get_state_after(590), PermitState::kRevokedByRunoff);
   EXPECT_EQ(get_state_after(60), PermitState::kNotNeeded);
+}
+
+// The flow in a surcharged reach swings with a period near 3 minutes, around a runoff of 0.
+TEST_F(RainPermitTest, KnownBugASurgeIsNoRunoff) {
+  for (const float factor : {1.0F, -1.0F, 1.0F, -1.0F}) {
+    state.local_inflow_m3s = 0.7F * factor * kFloodFlowM3s;
+    get_state_after(90);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(permit.get_state(), PermitState::kHeld), "kHeld");
 }
 
 TEST_F(RainPermitTest, StoredWaterPumpsAndReliefPipesAreNoRunoff) {

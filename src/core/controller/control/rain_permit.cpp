@@ -135,12 +135,15 @@ void RainPermit::update_state(const SiteConfig& config, int64_t time_ms, const R
   if (is_bug_planted("revoke_without_rain")) {
     revoke(PermitState::kRevokedByRain, time_ms + kMinRevocationTime.count());
   }
-  if (covering_level == kNoRain || covering_level >= kRecentRain) {
-    is_wet_ = covering_level != kNoRain;
+  // A dry gauge is the highest that covers the site while a loss burst hides a wet one.
+  if (covering_level >= kRecentRain) {
+    is_wet_ = true;
+    wet_until_ms_ = time_ms + kExpiryTime.count();
+  } else if (covering_level == kNoRain && time_ms >= wet_until_ms_) {
+    is_wet_ = false;
   }
-  if (covering_level != kUnknownRain && covering_level < kRecentRain && load_ > kRainLoad) {
-    expires_at_ms_ = time_ms;
-  } else if (covering_level != kUnknownRain) {
+  // Gauges that stay dry while the runoff shows rain vouch for no more than silent ones.
+  if (covering_level >= kRecentRain || (covering_level != kUnknownRain && load_ <= kRainLoad)) {
     expires_at_ms_ = time_ms + kExpiryTime.count();
     has_evidence_ = true;
   }

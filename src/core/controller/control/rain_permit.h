@@ -32,6 +32,7 @@ class RainPermit {
   int64_t revoked_until_ms_ = kNeverMs;
   int64_t logged_until_ms_ = kNeverMs;
   int64_t expires_at_ms_ = kNeverMs;
+  int64_t wet_until_ms_ = kNeverMs;
   float load_ = 0;  // The runoff into the site's subtree, as a part of ReachConfig::flood_flow_m3s.
   bool has_evidence_ = false;  // Since the boot.
   bool is_wet_ = false;        // By the last evidence that could tell.
