@@ -135,3 +135,22 @@ and ends its heartbeat. That is the intended fail-safe, since a gauge that is lo
   Plan: a flag in the branch's report, with which the runoff cannot expire a permit. Its effect on flooding needs measuring.
 - An open gate whose gauge reads the dry-weather depth is taken at its word, or it would close on dry days. `--gauge-offsets` seed 63000572, 1 of 1,500 on an earlier variant, failed at a shallow flow and was not traced. Plan: apply G whenever a covering rain gauge is wet.
 - A movable weir is metered as read. Plan: meter it by continuity, which needs no absolute level.
+
+## Light rain, and the cost of the worst case
+
+6,000 fault seeds with offsets broke no true flow, but 2 of 460 fault-free storms did, both in light rain. In `mixed/60/901047/small` a free orifice had 0.28 m of head, so 5 cm hid a tenth of its flow.
+In `lowland-town/60/901297/small` an open gate's gauge read its dry-weather depth at twice its share. With every offset at plus or minus 4.95 cm, 3 of 345 storms failed, all of the second kind.
+
+| option | both cases | what else changed |
+| --- | --- | --- |
+| every gate metered at the worst errors of both gauges | pass | A weir passes 77% of its share. `standard/30/8301/small` adds 344 m3 of dry-weather overflow. |
+| that only as a deduction from the allocation | pass | A drowned gate closes in a cloudburst: `old-town/60/940016` trips a float in 10 of 16 seeds, for 1. |
+| the site's own error at every gate | pass | `variable-pumps/60/63008` overflows after a radio failure in 5 of 12 seeds, for 1. `series-pumps/30/7` trips floats in 4 of 24, for none. |
+| a demand that covers the worst flow | pass | No fewer gate moves, which was its purpose. |
+| **the own error at a free outlet, and the shallow flow 5 cm higher, both only in a declared storm** | pass | Nothing beyond the scatter. |
+
+Seed 71100113 had an open, drowned gate whose offsets hid all of its head loss, at a depth where backwater had flattened the commissioned table. A higher demand did not raise its grant.
+The branches' releases, less the fill rate, now bound that flow from below in a storm.
+
+**Wrong guess.** That an overestimate of the flow is the safe side. It is for P4, but a site that passes less than it believes fills up, and then overflows or surges.
+So a movable weir, and a throttled, drowned gate with two opposite errors, stay open as bugs. It needs the difference of the two offsets, which a site could learn whenever its gate is open and no water flows.

@@ -50,3 +50,15 @@ def test_p4_holds_at_an_open_gate_with_offsets(family: str, site_count: int, see
                         + "\n[sensors]\noffset_m = [-0.05, 0.05]\n")
     assert "P4 exclusive grants  held" in run_program("run", scenario, "--out=run", "--duration-h=4",
                                                       "--threads=1")
+
+
+@pytest.mark.parametrize("family, seed", [pytest.param("mixed", 901047, id="small-head-loss"),
+                                          pytest.param("lowland-town", 901297, id="dry-weather-reading")])
+def test_p4_holds_in_light_rain_with_offsets(family: str, seed: int) -> None:
+    run_program("generate", "--family", family, "--sites", 60, "--seed", seed, "--storm-kinds", "small",
+                "--out", "city")
+    scenario = Path("city", "scenario.toml")
+    scenario.write_text(scenario.read_text().replace("[storm]", "[storm]\nwarmup_h = 12")
+                        + "\n[sensors]\noffset_m = [-0.05, 0.05]\n")
+    assert "P4 exclusive grants  held" in run_program("run", scenario, "--out=run", "--duration-h=4",
+                                                      "--threads=1")

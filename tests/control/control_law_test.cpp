@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <string>
@@ -98,6 +99,14 @@ TEST(GateControl, ReleasesTheDemandOfItsBranchesBeforeThatWaterArrives) {
   EXPECT_LT(tank.run(600, 0).mean_outflow_m3s, 0.003);
   tank.view.upstream.demand.flows_m3s = {0.2F, 0.2F, 0.2F, 0.2F, 0.2F};
   EXPECT_GT(tank.run(180, 0).mean_outflow_m3s, 0.1);
+}
+
+TEST(ExpectedFailure, P4HoldsAtAWeirWhoseGaugeReadsLow) {
+  TestTank tank({make_gate(RatingKind::kWeir)}, {.offset_m = -kMaxGaugeErrorM});
+  tank.depth_m = 2.5F;
+  const double outflow_m3s = tank.run(kHourS, kShareM3s).mean_outflow_m3s;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(outflow_m3s, (1 + kMeteringFraction) * kShareM3s + 0.005F),
+                          "outflow_m3s");
 }
 
 TEST(GateControl, NoisyPressureCannotExceedTheReversalLimit) {

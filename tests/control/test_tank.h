@@ -75,6 +75,7 @@ struct TankOptions {
   // If set, 30% of the readings are offset by this height, and all pass through a SensorMonitor.
   std::optional<float> spike_m;
   std::optional<float> dry_flow_m3s;  // Replaces that of make_tank_config.
+  float offset_m = 0;                 // The gauge's constant error.
 };
 
 class TestTank {
@@ -146,9 +147,10 @@ class TestTank {
   }
 
   void take_sample(Totals& totals, int duration_s) {
-    Sample sample{.time_ms = time_ms_,
-                  .depth_m = depth_m + 0.017F * static_cast<float>(random_.draw_between(-1, 1)),
-                  .actuators = readings};
+    Sample sample{
+        .time_ms = time_ms_,
+        .depth_m = depth_m + options_.offset_m + 0.017F * static_cast<float>(random_.draw_between(-1, 1)),
+        .actuators = readings};
     bool is_plausible = true;
     if (options_.spike_m) {
       sample.depth_m += random_.draw_between(0, 1) < 0.3 ? *options_.spike_m : 0;

@@ -63,7 +63,8 @@ class GateGroup {
     // the power 1.5.
     const bool has_waiver = input_.plan.allocation_m3s < convert_to_m3s(input_.reach.config.share_mlps);
     // The gauge may read low. To assume so at the dry-weather depth would close gates on dry days.
-    const float depth_m = input_.state.depth_m + (has_waiver || is_wet ? kMaxGaugeErrorM : 0);
+    const float depth_m =
+        input_.state.depth_m + (has_waiver || is_wet || input_.plan.is_storm ? kMaxGaugeErrorM : 0);
     const float position = config.outflows_m3s.get_position(depth_m);
     const int index = UniformTable::find_interval(position);
     const float low_root = std::sqrt(config.outflows_m3s.values[index]);
@@ -72,7 +73,8 @@ class GateGroup {
     const float flow_m3s = has_waiver ? std::max(root * std::sqrt(config.outflows_m3s.interpolate(depth_m)),
                                                  estimate_dry_flow_m3s())
                                       : root * root;
-    return std::min(std::max(flow_m3s, is_wet ? input_.state.outflow_m3s : compute_min_open_flow_m3s()),
+    return std::min(std::max({flow_m3s, is_wet ? input_.state.outflow_m3s : compute_min_open_flow_m3s(),
+                              compute_through_flow_m3s()}),
                     compute_flow_m3s(1));
   }
 
@@ -151,10 +153,11 @@ class GateGroup {
 
   // Each gate has its own tailwater, and loses at least the head that both gauges' errors can hide. Under a
   // gate that is clear of the water, the flow grows so fast with the depth that one gauge's error counts too.
+  // In a storm so it does at a free outlet. journal/slack-for-gauge-errors.md has the harm of counting it
+  // always.
   float sum_flows_m3s(float depth_m, const auto& get_setting) const {
     float flow_m3s = 0;
     visit_actuators(gates_, [&](size_t index) {
-      const Rating& rating = input_.reach.config.actuators[index].rating;
       const auto compute_m3s = [&](float error_m) {
         return sum_rated_flows_m3s(
             input_.reach, input_.sample, 1U << index,
@@ -162,12 +165,13 @@ class GateGroup {
                      compute_tailwater_m(index) + std::max(resolution_m_, 2 * kMaxGaugeErrorM)),
             input_.state.outlet_swing_m, get_setting);
       };
-      const bool is_clear_of_water =
-          rating.kind == RatingKind::kSideOrifice &&
-          depth_m - rating.crest_m < get_setting(input_.sample.actuators[index]) * rating.height_m;
+      const Rating& rating = input_.reach.config.actuators[index].rating;
+      const float top_m = rating.crest_m + get_setting(input_.sample.actuators[index]) * rating.height_m;
+      const bool counts_error = (rating.kind == RatingKind::kSideOrifice && depth_m < top_m) ||
+                                (input_.plan.is_storm && compute_tailwater_m(index) < top_m);
       // The governor leaves half of the metering tolerance for such errors.
-      flow_m3s += std::max(
-          compute_m3s(0), is_clear_of_water ? compute_m3s(kMaxGaugeErrorM) / (1 + kMeteringFraction / 2) : 0);
+      flow_m3s += std::max(compute_m3s(0),
+                           counts_error ? compute_m3s(kMaxGaugeErrorM) / (1 + kMeteringFraction / 2) : 0);
     });
     return flow_m3s;
   }
@@ -177,6 +181,14 @@ class GateGroup {
   float compute_min_open_flow_m3s() const {
     return sum_rated_flows_m3s(input_.reach, input_.sample, gates_, input_.state.depth_m - kMaxGaugeErrorM,
                                -kMaxGaugeErrorM, [](const ActuatorReading&) { return 1.0F; });
+  }
+
+  // What the branches release in a storm, less what fills the reach. No error of a gauge hides that.
+  float compute_through_flow_m3s() const {
+    const ReachState& state = input_.state;
+    return input_.plan.is_storm && input_.reach.config.role == SiteRole::kHolder && state.inflow_m3s > 0
+               ? state.inflow_m3s - state.local_inflow_m3s + std::min(0.0F, state.drawdown_m3s)
+               : 0;
   }
 
   // The first interval of ReachConfig::outflows_m3s can be several times the dry-weather depth, so this

@@ -62,7 +62,8 @@ ReleasePlan plan_release(const ReachConstants& reach, const Sample& sample, cons
                    .overshoot_m = peak_depth_m - hold.threshold_m,
                    .is_holding = pressure > kHoldingPressure,
                    .is_spill_near = pressure > kSpillPressure,
-                   .can_borrow = view.has_downstream_state};
+                   .can_borrow = view.has_downstream_state,
+                   .is_storm = view.is_storm && view.has_downstream_state};
   if (view.has_downstream_state) {
     // Clamped point by point as in the report, so that the parent gets the flow that it expects.
     releases.clamp_flows(0, config.reach.outlet_flow_m3s);

@@ -16,6 +16,7 @@ struct ReleasePlan {
   bool is_holding = false;     // The pressure downstream asks the site to store water.
   bool is_spill_near = false;  // Whatever the site releases is likely to spill further down.
   bool can_borrow = false;     // The site has downstream state, so a higher demand can raise its allocation.
+  bool is_storm = false;       // By that state.
 
   // The causes of moves towards `goal_m3s`.
   MoveCause get_opening_cause() const {
