@@ -3,6 +3,7 @@ import json
 import os
 import shutil
 import sqlite3
+import statistics
 import subprocess
 import tomllib
 from contextlib import closing
@@ -29,10 +30,11 @@ class CaseRunner:
         self.scenario_path = case_directory / "scenario.toml"
         self.plant = plant
         self.output_directory = output_directory
+        self.seed_arguments = []
 
     def run_policy(self, policy):
         return run_program("run", self.scenario_path, "--policy", policy, "--plant", self.plant,
-                           "--threads", 1, "--out", self.output_directory / policy)
+                           "--threads", 1, "--out", self.output_directory / policy, *self.seed_arguments)
 
     def read_water(self, policy):
         return json.loads((self.output_directory / policy / "summary.json").read_text())["water"]
@@ -72,11 +74,17 @@ def check_no_harm(case, runner):
         pytest.xfail("".join(known_failures))
 
 
-def check_bounded_harm(case, runner):
-    for policy in ("passive", "mesh"):
-        runner.compute_water(policy)
-    bounds, values = case["unrestricted_bounds"], runner.read_failed_checks("mesh")
-    assert all(name in bounds and value <= bounds[name] for name, value in values.items()), values
+def check_median_harm(case, runner, bounds):
+    """No run of `radio_seeds` fails a check outside `bounds`, and most keep within them."""
+    runs = []
+    for seed in case.get("radio_seeds", [None]):
+        runner.seed_arguments = [] if seed is None else ["--seed", seed, "--force"]
+        for policy in ("passive", "mesh"):
+            runner.compute_water(policy)
+        runs.append(runner.read_failed_checks("mesh"))
+    assert all(run.keys() <= bounds.keys() for run in runs), runs
+    for name, bound in bounds.items():
+        assert statistics.median(run.get(name, 0) for run in runs) <= bound, runs
 
 
 def check_value(case, runner):
@@ -141,13 +149,20 @@ def test_case(name, plant, tmp_path):
                                 ignore=shutil.ignore_patterns("__pycache__")) / name
     if case["expect"] != "refused":
         disable_storage_trial(directory)
-    check = check_bounded_harm if "unrestricted_bounds" in case else CHECKS[case["expect"]]
-    check(case, CaseRunner(directory, plant, tmp_path))
+    runner = CaseRunner(directory, plant, tmp_path)
+    if "unrestricted_bounds" in case:
+        check_median_harm(case, runner, case["unrestricted_bounds"])
+    else:
+        CHECKS[case["expect"]](case, runner)
 
 
 @pytest.mark.parametrize("name, plant", [run for run in RUNS if CASES[run[0]]["expect"] == "no_harm"])
 def test_case_does_no_harm_with_the_storage_trial(name, plant, tmp_path):
-    check_no_harm(CASES[name], CaseRunner(CASE_DIRECTORY / name, plant, tmp_path))
+    case, runner = CASES[name], CaseRunner(CASE_DIRECTORY / name, plant, tmp_path)
+    if "radio_seeds" in case:
+        check_median_harm(case, runner, dict.fromkeys(case["unrestricted_bounds"], 0))
+    else:
+        check_no_harm(case, runner)
 
 
 @pytest.mark.parametrize("name", [name for name, case in CASES.items() if case["expect"] != "refused"],

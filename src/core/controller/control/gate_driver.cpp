@@ -36,14 +36,16 @@ struct GateDriver::Decision {
   float setting;   // The one that the gates keep if no candidate applies,
   float flow_m3s;  // and its flow.
   float inflow_m3s;
-  float span_m;  // From the hold depth down to the floor.
+  float span_m;    // From the hold depth down to the floor,
+  float margin_m;  // and to the ceiling.
   // Above the hold depth lies a crest or a backwater limit, and not yet the flood level.
   bool is_under_limit;
 
-  float get_depth_m(float span_fraction) const { return input.plan.hold->depth_m - span_fraction * span_m; }
+  float get_floor_m() const { return input.plan.hold->depth_m - span_m; }
+  float get_ceiling_m() const { return input.plan.hold->depth_m - margin_m; }
   float find_goal_setting() const { return group.find_setting(input.plan.goal_m3s); }
   float find_floor_setting() const {
-    const float floor_m = get_depth_m(1);
+    const float floor_m = get_floor_m();
     return group.find_setting(std::max({model.compute_surge_flow_m3s(floor_m), model.compute_pump_flow_m3s(),
                                         model.compute_pool_flow_m3s(floor_m, inflow_m3s)}),
                               floor_m);
@@ -144,18 +146,24 @@ GateDriver::Decision GateDriver::prepare_decision(const DriveInput& input, const
   // Any storm takes two reversals.
   const float wear_fraction =
       static_cast<float>(std::max(0, wear_.get_reversal_count() - 2)) / (GateWear::kMaxReversalsPerHour - 2);
-  return {
-      .input = input,
-      .group = group,
-      .governor = governor,
-      .model = ReachModel(input, present_m3s),
-      .setting = setting,
-      .flow_m3s = setting == gate.position ? present_m3s : group.compute_flow_m3s(setting),
-      .inflow_m3s = std::min(plan.inflow_m3s, governor.get_inflow_m3s()),
-      .span_m = std::min(
-          plan.hold->get_band_height_m() * std::lerp(kRestedFloorFraction, kWornFloorFraction, wear_fraction),
-          reach.config.sensor_noise_m / kCeilingFraction + kBufferTimeS * present_m3s / state.area_m2),
-      .is_under_limit = plan.hold->depth_m < reach.limit.depth_m};
+  const float band_m = plan.hold->get_band_height_m();
+  const float span_m =
+      std::min(band_m * std::lerp(kRestedFloorFraction, kWornFloorFraction, wear_fraction),
+               reach.config.sensor_noise_m / kCeilingFraction + kBufferTimeS * present_m3s / state.area_m2);
+  // The ceiling falls with the floor only as far as surges need. A wide tank cannot reach a lower one by
+  // passing its inflow, so each reversal would cause the next.
+  const float surge_m = reach.tuning.surge_time_s * present_m3s / reach.config.reach.chamber_area_m2;
+  return {.input = input,
+          .group = group,
+          .governor = governor,
+          .model = ReachModel(input, present_m3s),
+          .setting = setting,
+          .flow_m3s = setting == gate.position ? present_m3s : group.compute_flow_m3s(setting),
+          .inflow_m3s = std::min(plan.inflow_m3s, governor.get_inflow_m3s()),
+          .span_m = span_m,
+          .margin_m = std::min(kCeilingFraction * span_m,
+                               std::max(kCeilingFraction * kRestedFloorFraction * band_m, surge_m)),
+          .is_under_limit = plan.hold->depth_m < reach.limit.depth_m};
 }
 
 // Only a surge toward the flood level opens the gates beyond what the governor backs, or whatever their wear.
@@ -165,7 +173,7 @@ std::optional<GateDriver::Move> GateDriver::open_for_ceiling(const Decision& dec
   const GateGroup& group = decision.group;
   const ReleaseGovernor& governor = decision.governor;
   const ReachModel& model = decision.model;
-  const float ceiling_m = decision.get_depth_m(decision.is_under_limit ? 0 : kCeilingFraction);
+  const float ceiling_m = decision.is_under_limit ? plan.hold->depth_m : decision.get_ceiling_m();
   const bool can_reverse = wear_.can_afford_reversal(1, MovePriority::kProtective);
   const float pump_m3s = (1 - input.reach.tuning.gate_deadband) * model.compute_pump_flow_m3s();
   // The pool stays under the ceiling, and surges may use the height from there to the hold depth.
@@ -198,7 +206,7 @@ std::optional<GateDriver::Move> GateDriver::open_for_ceiling(const Decision& dec
       input.reach.config.max_depth_m) {
     return Move{1, MoveCause::kPassInflow};
   }
-  const float margin_m = kCeilingFraction * decision.span_m;
+  const float margin_m = decision.margin_m;
   const float opening_m3s = compute_opening_m3s(margin_m);
   return Move{std::max({decision.setting, decision.find_goal_setting(),
                         group.find_setting(opening_m3s, ceiling_m - margin_m)}),
@@ -214,9 +222,9 @@ std::optional<GateDriver::Move> GateDriver::close_for_governor(const Decision& d
     return std::nullopt;
   }
   max_m3s *= 1 - decision.get_min_step();
-  const float floor_m = decision.is_under_limit ? input.reach.limit.depth_m : decision.get_depth_m(1);
+  const float floor_m = decision.is_under_limit ? input.reach.limit.depth_m : decision.get_floor_m();
   if (input.plan.hold->threshold_m + input.plan.overshoot_m > floor_m) {
-    const float ceiling_m = std::max(floor_m, decision.get_depth_m(kCeilingFraction));
+    const float ceiling_m = std::max(floor_m, decision.get_ceiling_m());
     max_m3s = std::max(max_m3s, decision.model.compute_chamber_flow_m3s(ceiling_m));
     if (max_m3s >= decision.flow_m3s) {
       return std::nullopt;

@@ -17,7 +17,7 @@ constexpr float kRestDelayS = 600;
 }  // namespace
 
 // Open gates tolerate the pulses of pumps upstream, and a flow too shallow to meter, unless the site is to
-// store water.
+// store water. Under the local rule they tolerate no pulse, since the shares leave no capacity for one.
 bool GateRest::can_stay(const DriveInput& input, const GateGroup& group, const ReleaseGovernor& governor) {
   const ReleasePlan& plan = input.plan;
   const ReachConfig& config = input.reach.config.reach;
@@ -26,7 +26,7 @@ bool GateRest::can_stay(const DriveInput& input, const GateGroup& group, const R
   const bool follows_goal = plan.is_holding || !plan.can_borrow;
   const float limit_m3s = ReleaseGovernor::add_tolerance(follows_goal ? plan.goal_m3s : plan.allocation_m3s);
   const float tolerance_m3 = surge_time_s * (config.local_flow_m3s + kNegligibleFlowM3s) +
-                             (plan.is_holding ? 0 : kPulseToleranceFactor * config.pulse_volume_m3);
+                             (follows_goal ? 0 : kPulseToleranceFactor * config.pulse_volume_m3);
   const bool is_metered = plan.is_holding || input.state.depth_m >= config.dry_depth_m + kUnmeteredDepthM;
   excess_m3_ = std::clamp(excess_m3_ + ((is_metered ? flow_m3s : 0) - limit_m3s) * input.elapsed_s, 0.0F,
                           tolerance_m3);
