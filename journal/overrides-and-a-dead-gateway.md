@@ -11,4 +11,4 @@
 | A majority of copies. | Lindmere could miss 7 of 15 gateways, but a partition would hold up lockouts. |
 
 **Result.** With three gateways, one dead and an empty disk, an override is taken within 180 s (`AnOverrideDoesNotWaitForOneDeadGateway`). Before, it was refused after 420 s.
-A city with two gateways still refuses it. A second historian would be the third holder there.
+A city with two gateways still refuses it, unless it has a [second historian](several-historians.md).

@@ -120,6 +120,15 @@ TEST_F(AlarmsTest, AnAcknowledgementCoversNeitherALaterOccurrenceNorAnotherSite)
   EXPECT_THAT(list_states(), ElementsAre(AlarmState::kUnacknowledged));
 }
 
+TEST_F(AlarmsTest, AnAcknowledgementCoversAnOutageThatAnotherHistorianDatesSlightlyDifferently) {
+  set_outage(10, 10, Reachability::kDown);
+  const int64_t raised_ms = list_alarms(state_, city_).at(0).occurrences.at(0).raised_ms;
+  state_.alarm_actions = {{AlarmActionKind::kAcknowledge, {"down", 10, raised_ms + 300}}};
+  EXPECT_THAT(list_states(), ElementsAre(AlarmState::kAcknowledged));
+  state_.alarm_actions[0].occurrence.raised_ms = raised_ms - 5000;
+  EXPECT_THAT(list_states(), ElementsAre(AlarmState::kUnacknowledged));
+}
+
 TEST_F(AlarmsTest, AClearedAlarmStaysListedUntilItIsAcknowledged) {
   raise_alarm(1, AlarmCode::kHighLevel, 100);
   state_.statuses[1].alarm_bits = 0;

@@ -292,6 +292,32 @@ std::string draw_orders_and_disk_losses(const City& city, bool has_latch_faults,
   return has_latch_faults && random.draw_bool(0.5) ? text + draw_latch_faults(city, sites, random) : text;
 }
 
+// The sites have no faults, so that every delay and loss is the historians'.
+std::string draw_failovers(const City& city, Random& random) {
+  constexpr std::array kKinds{FaultKind::kHistorianOutage, FaultKind::kHistorianOutage,
+                              FaultKind::kHistorianOutage, FaultKind::kHistorianDiskLoss,
+                              FaultKind::kHistorianDiskRollback};
+  std::vector<Site> sites;
+  std::ranges::copy_if(city.sites, std::back_inserter(sites),
+                       [](const Site& site) { return !site.actuators.empty(); });
+  sites.resize(std::min<size_t>(sites.size(), 3));
+  const bool has_overlaps = random.draw_bool(0.5);
+  std::string text;
+  for (double start_s = 60 + random.draw_index(1800); start_s + 60 < kLastFaultEndS;) {
+    const double duration_s =
+        std::min(kLastFaultEndS - start_s,
+                 random.draw_bool(0.5) ? draw_duration_s(random) : 300 + random.draw_index(2400));
+    text += draw_fault(city, kKinds[random.draw_index(kKinds.size())], start_s, duration_s, random);
+    for (const Site& site : sites) {
+      for (const double time_s : {start_s, start_s + duration_s / 2, start_s + duration_s}) {
+        append_random_order(text, city, site, time_s + 20 - random.draw_index(40), random);
+      }
+    }
+    start_s += has_overlaps ? 1 + random.draw_index(2 * duration_s + 300) : duration_s + 1500;
+  }
+  return text;
+}
+
 // The losses alternate between sites' disks and the historian's. A gateway that loses a full disk could not
 // log, so the gateways only crash or lose power.
 std::string draw_full_gateways(const City& city, Random& random) {
@@ -432,6 +458,8 @@ CityTexts make_fault_scenario(uint64_t seed, FaultMix mix, const std::string& fa
     texts.rain_csv = format_steady_rain(city.model);
   } else if (mix == FaultMix::kIslands) {
     texts.scenario_toml += draw_islands(city, random);
+  } else if (mix == FaultMix::kFailovers) {
+    texts.scenario_toml += draw_failovers(city, random);
   } else if (mix == FaultMix::kRaces) {
     texts.scenario_toml += draw_races(city, random);
   } else if (mix == FaultMix::kOrders || mix == FaultMix::kOrdersWithIntactPlcs) {

@@ -25,6 +25,7 @@ enum class FaultMix : uint8_t {
   kShortCells,   // kRainGauges, under cells that revoke permits for minutes.
   kSteadyRain,   // No fault, and rain that must revoke every permit for half an hour.
   kIslands,      // The inlet and relays are gone for hours, and other sites reboot as they return.
+  kFailovers,    // Orders around long faults of historians, which overlap in half of the seeds.
 };
 
 // Every fault has ended 20 minutes before the run does, which leaves time for recovery.

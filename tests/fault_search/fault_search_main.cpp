@@ -15,6 +15,7 @@
 #include "fault_search/backup_operator.h"
 #include "fault_search/device_checker.h"
 #include "fault_search/fault_scenario.h"
+#include "fault_search/group_checker.h"
 #include "fault_search/order_checker.h"
 #include "fault_search/plc_program_mix.h"
 #include "fault_search/rain_gauge_mix.h"
@@ -37,6 +38,7 @@ struct SearchOptions {
   std::string family = "mixed";
   bool runs_storage_trial = false;
   bool has_gauge_offsets = false;
+  bool has_several_historians = false;
   std::filesystem::path output_directory;
   std::string expected_failure;  // A part of the report, when looking for a planted bug.
 };
@@ -147,6 +149,36 @@ SeedResult run_scenario(const City& city, FaultMix mix, const std::filesystem::p
   return result;
 }
 
+// GroupChecker takes the place of the checkers that read one historian, and no loss is excused.
+SeedResult run_group_scenario(const City& city, uint64_t seed, const std::filesystem::path& directory) {
+  HistorianGroup group(city, directory, seed);
+  GroupChecker checker(city, group);
+  RunOptions options{.output_directory = directory, .replaces_output = true, .historian_host = &group};
+  options.observe_period = [&](int64_t time_ms) {
+    if (time_ms % 60'000 == 0) {
+      checker.read_stores(time_ms);
+    }
+  };
+  Simulation simulation(city, options);
+  while (!simulation.is_finished()) {
+    simulation.step();
+    checker.record_period(simulation.get_plant());
+  }
+  const RunSummary summary = simulation.finish();
+  SeedResult result{summary.audit};
+  result.wrong_gauge_violation_count = count_wrong_gauge_violations(result.audit.promises[3]);
+  result.audit.promises[3].violation_count -= result.wrong_gauge_violation_count;
+  result.failure =
+      result.audit.has_passed() ? "" : format_audit_report(result.audit) + group.describe_faults() + "\n";
+  for (const std::string& line : checker.finish_checks()) {
+    result.failure += line + "\n";
+  }
+  if (!summary.undrained_sites.empty()) {
+    result.failure += fmt::format("logs not drained: {}\n", fmt::join(summary.undrained_sites, " "));
+  }
+  return result;
+}
+
 SeedResult run_seed(uint64_t seed, const SearchOptions& options) {
   const std::filesystem::path& output_directory = options.output_directory;
   const TemporaryDirectory scratch;
@@ -165,7 +197,10 @@ SeedResult run_seed(uint64_t seed, const SearchOptions& options) {
     if (keeps_output) {
       write_scenario(texts, directory);
     }
-    result = run_scenario(load_fault_scenario(texts), options.mix, directory / "run", keeps_output);
+    const City city = load_fault_scenario(texts);
+    result = options.has_several_historians
+                 ? run_group_scenario(city, seed, directory / "run")
+                 : run_scenario(city, options.mix, directory / "run", keeps_output);
   } catch (const std::exception& error) {
     result.failure = fmt::format("exception: {}\n", error.what());
   }
@@ -286,6 +321,16 @@ int main(int argc, char** argv) {
   app.add_flag_callback(
       "--islands", [&] { options.mix = stormmesh::test::FaultMix::kIslands; },
       "The inlet and relays are gone for hours, and other sites reboot as they return");
+  app.add_flag("--historians", options.has_several_historians,
+               "Two or three historians. Each fault of the historian hits one, and an outage may be a pause "
+               "or a partition");
+  app.add_flag_callback(
+      "--failovers",
+      [&] {
+        options.mix = stormmesh::test::FaultMix::kFailovers;
+        options.has_several_historians = true;
+      },
+      "--historians, with orders around long faults of those and of nothing else");
   app.add_option("--jobs", options.job_count);
   app.add_option("--out", options.output_directory, "Keep each seed's scenario, results and traces here");
   app.add_option("--expect-failure", options.expected_failure,

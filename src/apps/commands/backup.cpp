@@ -17,6 +17,7 @@ struct BackupArguments {
   std::filesystem::path directory;
   std::filesystem::path backup_path;
   std::string store;  // Empty for the deployment's own.
+  size_t historian_number = 1;
   bool skips_damaged_records = false;
 };
 
@@ -30,7 +31,8 @@ void run_backup(const BackupArguments& arguments) {
 void run_restore(const BackupArguments& arguments) {
   const Deployment deployment(arguments.directory);
   const FileDescriptor lock = lock_deployment(arguments.directory);
-  ServerSettings settings = deployment.load_historian().make_settings(arguments.directory);
+  ServerSettings settings =
+      deployment.load_historian(arguments.historian_number - 1).make_settings(arguments.directory);
   if (!arguments.store.empty()) {
     settings.store = parse_store_location(arguments.store, arguments.directory);
   }
@@ -72,6 +74,8 @@ void add_backup_commands(CLI::App& app) {
                         arguments, run_restore);
   restore.add_flag("--skip-damaged", arguments->skips_damaged_records,
                    "Leave out the backup's damaged records");
+  restore.add_option("--historian", arguments->historian_number, "Whose store: 2 for historian_2, and so on")
+      ->check(CLI::Range(size_t{1}, kMaxHistorianCount));
   restore.add_option("--store", arguments->store,
                      "Another store than the deployment's, written as in field.toml");
 }

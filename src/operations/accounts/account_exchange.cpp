@@ -4,6 +4,7 @@
 
 #include "operations/deployment/deployment.h"
 #include "operations/deployment/management_client.h"
+#include "operations/deployment/order_link.h"
 #include "platform/drivers/entropy.h"
 #include "platform/drivers/monotonic_time.h"
 #include "services/historian/accounts/account_replica.h"
@@ -111,9 +112,9 @@ void AccountExchange::reload_changed_links() {
   if (directory_time == directory_time_ || !Deployment::is_deployment(directory_)) {
     return;
   }
-  const HistorianConfig config = Deployment(directory_).load_historian();
-  historians_ = {make_client_link(kOperatorId, config.program, config.links)};
-  calendar_ = config.program.calendar;
+  const Deployment deployment(directory_);
+  historians_ = load_operator_links(deployment);
+  calendar_ = deployment.get_record().calendar;
   directory_time_ = directory_time;
 }
 

@@ -37,6 +37,7 @@ constexpr AlarmRule kAlarmRules[] = {
     {"log_failure", AlarmPriority::kMedium},
     {"cut_off", AlarmPriority::kMedium, true, {"silent", "log_backlog"}},
     {"silent", AlarmPriority::kMedium, true, {"log_backlog"}},
+    {"historian_down", AlarmPriority::kMedium},
     {"no_standby", AlarmPriority::kMedium},
     {"backup_needed", AlarmPriority::kMedium},
     {"missing_history", AlarmPriority::kMedium},
@@ -122,8 +123,11 @@ class ActionIndex {
   }
 
   const AlarmAction* find_action(AlarmActionKind kind, const AlarmOccurrence& occurrence) const {
-    const auto entry = actions_.find(make_key(kind, occurrence));
-    if (entry == actions_.end()) {
+    // Each historian dates an outage by the arrival of its reports. None ends and returns within a sample.
+    const bool is_outage = occurrence.alarm == "down" || occurrence.alarm == "silent";
+    const int64_t tolerance_ms = is_outage ? kSamplePeriod.count() - 1 : 0;
+    const auto entry = actions_.lower_bound(make_key(kind, occurrence, -tolerance_ms));
+    if (entry == actions_.end() || entry->first > make_key(kind, occurrence, tolerance_ms)) {
       return nullptr;
     }
     const AlarmAction& action = *entry->second;
@@ -150,9 +154,9 @@ class ActionIndex {
  private:
   using Key = std::tuple<SiteIndex, AlarmActionKind, std::string_view, int64_t>;
 
-  static Key make_key(AlarmActionKind kind, const AlarmOccurrence& occurrence) {
+  static Key make_key(AlarmActionKind kind, const AlarmOccurrence& occurrence, int64_t offset_ms = 0) {
     return {occurrence.site, kind, occurrence.alarm,
-            kind == AlarmActionKind::kAcknowledge ? occurrence.raised_ms : 0};
+            kind == AlarmActionKind::kAcknowledge ? occurrence.raised_ms + offset_ms : 0};
   }
 
   int64_t time_ms_;

@@ -3,6 +3,8 @@
 #include <chrono>
 #include <thread>
 
+#include "services/historian/store/database.h"
+
 namespace stormmesh {
 namespace {
 
@@ -19,6 +21,11 @@ LiveState LiveStateReader::read_state() {
   // While the heartbeat's age is unknown: the heartbeat, and until when the next one is awaited.
   std::optional<std::pair<int64_t, double>> probe;
   const auto read = [&](const HistorianReader& reader) {
+    // Another historian's heartbeat may be earlier without being an old copy.
+    if (const StoreLocation& location = reader.get_database().get_location(); location != location_) {
+      location_ = location;
+      heartbeat_monitor_ = {};
+    }
     const int64_t heartbeat_ms = reader.read_completeness().heartbeat_ms;
     const std::optional<LiveClock> clock = source_.read_clock();
     const double now_s = read_monotonic_s();

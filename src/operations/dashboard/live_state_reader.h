@@ -19,6 +19,7 @@ class LiveStateReader {
  private:
   const WatchSource& source_;
   PermitReader permit_reader_;
+  StoreLocation location_;  // Of the heartbeats that `heartbeat_monitor_` has had.
   HeartbeatMonitor heartbeat_monitor_;
   StoreReader store_reader_;
 };

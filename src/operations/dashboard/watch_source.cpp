@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "operations/deployment/deployed_city.h"
+#include "operations/deployment/store_selector.h"
 
 namespace stormmesh {
 namespace {
@@ -12,8 +13,8 @@ class DeploymentSource final : public WatchSource {
   explicit DeploymentSource(const std::filesystem::path& directory)
       : deployment_(directory),
         city_(load_deployed_city(deployment_)),
-        config_time_(last_write_time(deployment_.get_historian_path())),
-        store_(deployment_.load_store_location()) {}
+        config_times_(read_config_times()),
+        selector_(std::make_unique<StoreSelector>(deployment_)) {}
 
   const City& get_city() const override { return city_; }
   std::filesystem::path get_directory() const override { return deployment_.get_directory(); }
@@ -26,11 +27,11 @@ class DeploymentSource final : public WatchSource {
   }
   StoreLocation get_store_location() const override {
     const std::lock_guard lock(store_mutex_);
-    if (const auto time = last_write_time(deployment_.get_historian_path()); time != config_time_) {
-      store_ = deployment_.load_store_location();
-      config_time_ = time;
+    if (ConfigTimes times = read_config_times(); times != config_times_) {
+      selector_ = std::make_unique<StoreSelector>(deployment_);
+      config_times_ = std::move(times);
     }
-    return store_;
+    return selector_->select_location();
   }
   std::optional<LiveClock> read_clock() const override {
     return LiveClock{std::max<int64_t>(0, get_calendar().read_wall_ms()), get_calendar().clock_speed};
@@ -40,13 +41,22 @@ class DeploymentSource final : public WatchSource {
   }
 
  private:
+  using ConfigTimes = std::vector<std::filesystem::file_time_type>;
+
+  ConfigTimes read_config_times() const {
+    ConfigTimes times;
+    for (const size_t index : deployment_.list_historian_indices()) {
+      times.push_back(last_write_time(deployment_.get_historian_path(index)));
+    }
+    return times;
+  }
   const Calendar& get_calendar() const { return deployment_.get_record().calendar; }
 
   Deployment deployment_;
   City city_;
   mutable std::mutex store_mutex_;  // Guards the next two.
-  mutable std::filesystem::file_time_type config_time_;
-  mutable StoreLocation store_;
+  mutable ConfigTimes config_times_;
+  mutable std::unique_ptr<StoreSelector> selector_;
 };
 
 }  // namespace

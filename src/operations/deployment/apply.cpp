@@ -9,6 +9,7 @@
 #include "operations/deployment/planner.h"
 #include "operations/deployment/storage_file.h"
 #include "operations/deployment/store_check.h"
+#include "operations/deployment/store_selector.h"
 #include "operations/deployment/upload_routes.h"
 #include "platform/support/input_error.h"
 #include "services/historian/ingest/moved_actuators.h"
@@ -26,7 +27,8 @@ class ScenarioChange {
         city_(city),
         apply_(apply),
         options_(options),
-        settings_(load_config<FieldSettings>(editor_.deployment.get_field_settings_path())) {}
+        settings_(load_config<FieldSettings>(editor_.deployment.get_field_settings_path())),
+        historians_(settings_.list_historians()) {}
 
   std::vector<std::string> run() {
     if (!apply_.is_dry_run) {
@@ -56,9 +58,10 @@ class ScenarioChange {
     save_network(editor_.deployment.get_network_path(), city_);
     save_storage_plan(editor_.deployment.get_directory(), storage_plan_);
     editor_.deployment.save_record();
+    add_historians();
 
-    // The historian must know a new site or asset before its records arrive.
-    std::vector<std::string> problems = update_historian(list_served_configs());
+    // The historians must know a new site or asset before its records arrive.
+    std::vector<std::string> problems = update_historians(list_served_configs());
     if (problems.empty()) {
       problems = update_sites();
     }
@@ -66,7 +69,10 @@ class ScenarioChange {
       problems = move_replicas();
     }
     if (problems.empty()) {
-      problems = update_historian(targets_);
+      problems = update_historians(targets_);
+    }
+    if (problems.empty()) {
+      remove_historians();
     }
     return problems.empty() && !options_.is_offline ? check_plcs() : problems;
   }
@@ -93,7 +99,10 @@ class ScenarioChange {
   // The order of a rollout rests on knowing what each site runs.
   void complete_interrupted_deliveries() const {
     std::vector<RolloutTask> tasks = editor_.make_key_tasks();
-    std::erase_if(tasks, [](const RolloutTask& task) { return !exists(get_pending_path(task.path)); });
+    std::erase_if(tasks, [&](const RolloutTask& task) {
+      const std::optional<size_t> index = find_historian_index(task.link.id);
+      return !exists(get_pending_path(task.path)) || (index && !historians_.contains(*index));
+    });
     run_rollout(tasks, record_.calendar, options_);
   }
 
@@ -149,7 +158,7 @@ class ScenarioChange {
 
   // Empty if no historian has run, or its file is on another machine.
   std::optional<Database> open_store() const {
-    const StoreLocation location = editor_.deployment.load_store_location();
+    const StoreLocation location = StoreSelector(editor_.deployment).select_location();
     const auto* path = std::get_if<std::filesystem::path>(&location);
     return path != nullptr && !exists(*path) ? std::nullopt
                                              : std::make_optional<Database>(location, StoreAccess::kReadOnly);
@@ -278,16 +287,9 @@ class ScenarioChange {
         add_changes(target.name, installed, target);
       }
     }
-    const HistorianConfig historian = editor_.deployment.load_historian();
-    if (const HistorianConfig target = make_historian(historian, targets_);
-        target.program.version != historian.program.version) {
-      const auto summarise = [](const HistorianConfig& config) {
-        return FieldSettings{{config.program.address, config.store}};
-      };
-      if (summarise(historian).list_entries() == summarise(target).list_entries()) {
-        lines.emplace_back("historian: its list of sites");
-      } else {
-        add_changes("historian", summarise(historian), summarise(target));
+    for (size_t index = 0; index < kMaxHistorianCount; ++index) {
+      if (std::string line = describe_historian_change(index); !line.empty()) {
+        lines.push_back(fmt::format("{}:{}", get_historian_name(index), line));
       }
     }
     options_.report_progress(
@@ -314,7 +316,9 @@ class ScenarioChange {
   HistorianConfig make_historian(const HistorianConfig& installed,
                                  std::span<const ControllerConfig> running_sites,
                                  std::span<const ControllerConfig> next_sites) const {
-    HistorianConfig target = plan_historian(record_, settings_.historian, running_sites, next_sites);
+    HistorianConfig target =
+        plan_historian(record_, settings_, find_historian_index(installed.program.id).value_or(0),
+                       running_sites, next_sites);
     target.revocations = installed.revocations;
     // A site that may run its pending text may have the assets of that text.
     for (size_t site = 0; site < std::min(installed.sites.size(), target.sites.size()); ++site) {
@@ -358,11 +362,70 @@ class ScenarioChange {
     return configs;
   }
 
-  std::vector<std::string> update_historian(std::span<const ControllerConfig> running_sites) const {
-    const HistorianConfig installed = editor_.deployment.load_historian();
-    RolloutTask task = make_rollout_task("historian", editor_.deployment.get_historian_path(), installed,
-                                         make_historian(installed, running_sites));
-    return run_rollout({&task, 1}, record_.calendar, options_);
+  // Empty if there is none.
+  std::string describe_historian_change(size_t index) const {
+    const std::filesystem::path path = editor_.deployment.get_historian_path(index);
+    if (!exists(path)) {
+      return historians_.contains(index) ? fmt::format(" new historian; start it with {}", path.string())
+                                         : "";
+    }
+    if (!historians_.contains(index)) {
+      return " removed; stop it afterwards";
+    }
+    const HistorianConfig installed = editor_.deployment.load_historian(index);
+    const HistorianConfig target = make_historian(installed, targets_);
+    const auto summarise = [](const HistorianConfig& config) {
+      return FieldSettings{{config.program.address, config.store}}.list_entries();
+    };
+    if (summarise(installed) != summarise(target)) {
+      return fmt::format("\n  {}",
+                         fmt::join(describe_changes(summarise(installed), summarise(target)), "\n  "));
+    }
+    if (list_historian_indices(installed.links) != list_historian_indices(target.links)) {
+      return " its list of historians";
+    }
+    return target.program.version == installed.program.version ? "" : " its list of sites";
+  }
+
+  // A new historian's file is the first one's with its own settings, and counts as installed.
+  void add_historians() const {
+    for (const auto& [index, settings] : historians_) {
+      if (const std::filesystem::path path = editor_.deployment.get_historian_path(index); !exists(path)) {
+        HistorianConfig first = editor_.deployment.load_historian();
+        first.program.id = get_historian_id(index);
+        HistorianConfig config = make_historian(first, list_served_configs());
+        config.previous_store.reset();
+        config.program.version = record_.version;
+        write_private_file(path, format_entries(config.list_entries()));
+      }
+    }
+  }
+
+  // A removed historian need not answer. No other program has its keys any more.
+  void remove_historians() const {
+    for (const size_t index : editor_.deployment.list_historian_indices()) {
+      if (!historians_.contains(index)) {
+        remove(get_pending_path(editor_.deployment.get_historian_path(index)));
+        remove(editor_.deployment.get_historian_path(index));
+      }
+    }
+  }
+
+  std::vector<RolloutTask> make_historian_tasks(std::span<const ControllerConfig> running_sites,
+                                                std::span<const ControllerConfig> next_sites) const {
+    std::vector<RolloutTask> tasks;
+    for (const auto& [index, settings] : historians_) {
+      const HistorianConfig installed = editor_.deployment.load_historian(index);
+      tasks.push_back(make_rollout_task(get_historian_name(index),
+                                        editor_.deployment.get_historian_path(index), installed,
+                                        make_historian(installed, running_sites, next_sites)));
+    }
+    return tasks;
+  }
+
+  std::vector<std::string> update_historians(std::span<const ControllerConfig> running_sites) const {
+    std::vector<RolloutTask> tasks = make_historian_tasks(running_sites, targets_);
+    return run_rollout(tasks, record_.calendar, options_);
   }
 
   // P2: a removed site that may hold a replica stays with the historian, as a former gateway, until the other
@@ -385,13 +448,14 @@ class ScenarioChange {
     if (names.empty() || options_.is_offline) {
       return {};
     }
-    RolloutTask task = make_rollout_task("historian", editor_.deployment.get_historian_path(), installed,
-                                         make_historian(installed, configs, configs));
-    std::vector<std::string> problems = run_rollout({&task, 1}, record_.calendar, options_);
+    std::vector<RolloutTask> tasks = make_historian_tasks(configs, configs);
+    std::vector<std::string> problems = run_rollout(tasks, record_.calendar, options_);
     if (problems.empty()) {
       options_.report_progress(
           fmt::format("the other gateways copy the replica of {}", fmt::join(names, ", ")));
-      if (!wait_until_settled(task, record_.calendar, options_)) {
+      if (!std::ranges::all_of(tasks, [&](const RolloutTask& task) {
+            return wait_until_settled(task, record_.calendar, options_);
+          })) {
         problems.push_back(fmt::format(
             "the other gateways' replicas are not complete, so keep {} running; `revoke` gives up a replica",
             fmt::join(names, ", ")));
@@ -439,6 +503,7 @@ class ScenarioChange {
   const ApplyOptions& apply_;
   const RolloutOptions& options_;
   FieldSettings settings_;
+  std::map<size_t, HistorianSettings> historians_;  // By index: those that `settings_` names.
   std::vector<ControllerConfig> installed_;
   StoragePlan storage_plan_;
   std::vector<ControllerConfig> targets_;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include "operations/deployment/field_settings.h"
 #include "platform/configuration/managed_program.h"
 #include "platform/configuration/plc_settings_fields.h"
 #include "platform/configuration/toml_fields.h"
@@ -84,8 +85,28 @@ std::filesystem::path Deployment::get_site_path(SiteIndex site) const {
   return directory_ / "sites" / encode_file_name(record_.sites[site].name) / "controller.toml";
 }
 
-HistorianConfig Deployment::load_historian() const {
-  return load_config<HistorianConfig>(get_historian_path());
+std::filesystem::path Deployment::get_historian_path(size_t historian_index) const {
+  return directory_ / (get_historian_file_stem(historian_index) + ".toml");
+}
+
+std::vector<size_t> Deployment::list_historian_indices() const {
+  std::vector<size_t> indices{0};
+  for (size_t index = 1; index < kMaxHistorianCount; ++index) {
+    if (exists(get_historian_path(index))) {
+      indices.push_back(index);
+    }
+  }
+  return indices;
+}
+
+HistorianConfig Deployment::load_historian(size_t historian_index) const {
+  auto config = load_config<HistorianConfig>(get_historian_path(historian_index));
+  if (config.program.id != get_historian_id(historian_index)) {
+    throw InputError(fmt::format("{}: program.id is {}; expected {}",
+                                 get_historian_path(historian_index).string(), config.program.id,
+                                 get_historian_id(historian_index)));
+  }
+  return config;
 }
 
 std::vector<ControllerConfig> Deployment::load_sites() const {
@@ -105,8 +126,8 @@ std::vector<ControllerConfig> Deployment::load_sites() const {
   return sites;
 }
 
-StoreLocation Deployment::load_store_location() const {
-  return parse_store_location(load_historian().store, directory_);
+StoreLocation Deployment::load_store_location(size_t historian_index) const {
+  return parse_store_location(load_historian(historian_index).store, directory_);
 }
 
 void Deployment::create_root_secret() const {

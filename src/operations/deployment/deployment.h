@@ -55,15 +55,18 @@ class Deployment {
 
   const std::filesystem::path& get_directory() const { return directory_; }
   std::filesystem::path get_field_settings_path() const { return directory_ / "field.toml"; }
-  std::filesystem::path get_historian_path() const { return directory_ / "historian.toml"; }
+  std::filesystem::path get_historian_path(size_t historian_index = 0) const;
   std::filesystem::path get_network_path() const { return directory_ / "network.bin"; }
   std::filesystem::path get_site_path(SiteIndex site) const;
 
   // What each program has confirmed that it runs.
-  HistorianConfig load_historian() const;
+  HistorianConfig load_historian(size_t historian_index = 0) const;
   std::vector<ControllerConfig> load_sites() const;
 
-  StoreLocation load_store_location() const;
+  // Of the historians that have a file, ascending. The first is 0.
+  std::vector<size_t> list_historian_indices() const;
+  // A reader takes its store from StoreSelector instead.
+  StoreLocation load_store_location(size_t historian_index) const;
 
   void create_root_secret() const;
   RootSecret load_root_secret() const;

@@ -1,5 +1,6 @@
 #include "operations/deployment/deployment_editor.h"
 
+#include "operations/deployment/field_settings.h"
 #include "platform/support/input_error.h"
 
 namespace stormmesh {
@@ -28,7 +29,9 @@ DeploymentEditor::DeploymentEditor(const std::filesystem::path& directory, const
   if (historian.copy_key != installed_key) {
     throw InputError(fmt::format("{}: root.key is not the secret of this deployment", directory.string()));
   }
-  update_record(deployment.get_record(), deployment.load_historian());
+  for (const size_t index : deployment.list_historian_indices()) {
+    update_record(deployment.get_record(), deployment.load_historian(index));
+  }
   refuse_outdated_files(make_key_tasks(), deployment.get_record().calendar, options);
 }
 
@@ -50,8 +53,11 @@ SiteIndex DeploymentEditor::get_site_index(const std::string& name) const {
 }
 
 std::vector<RolloutTask> DeploymentEditor::make_key_tasks() const {
-  std::vector<RolloutTask> tasks{
-      make_key_task(*this, "historian", deployment.get_historian_path(), deployment.load_historian())};
+  std::vector<RolloutTask> tasks;
+  for (const size_t index : deployment.list_historian_indices()) {
+    tasks.push_back(make_key_task(*this, get_historian_name(index), deployment.get_historian_path(index),
+                                  deployment.load_historian(index)));
+  }
   const std::vector<bool> is_served = list_served_sites();
   for (const ControllerConfig& config : deployment.load_sites()) {
     const SiteIndex site = config.site.site;

@@ -24,7 +24,7 @@ struct DeploymentEditor {
     return exists(get_delivered_path(deployment.get_site_path(site)));
   }
 
-  // A task for the historian and each site that is in service or has a log to deliver. It completes a
+  // A task for each historian and each site that is in service or has a log to deliver. It completes a
   // delivery that was interrupted, and changes nothing else but the keys, to those of the record.
   std::vector<RolloutTask> make_key_tasks() const;
 

@@ -19,6 +19,12 @@ struct HistorianSettings {
   std::string store = "historian.sqlite";
 };
 
+// Of the second or the third historian.
+struct PeerSettings {
+  SocketAddress address;
+  std::optional<std::string> store;
+};
+
 struct SiteSettings {
   std::optional<SocketAddress> address;
   std::optional<PlcSettings> modbus;  // Without any point, the site has the standard map.
@@ -26,11 +32,21 @@ struct SiteSettings {
 
 struct FieldSettings {
   HistorianSettings historian;
+  std::optional<PeerSettings> historian_2;
+  std::optional<PeerSettings> historian_3;
   std::map<std::string, SiteSettings> sites;  // By node, in any letter case.
+
+  // By index, with the default stores filled in.
+  std::map<size_t, HistorianSettings> list_historians() const;
 
   // Throws InputError with the file, line and key.
   static FieldSettings parse_text(std::string_view text, const std::filesystem::path& path);
   std::vector<ConfigEntry> list_entries() const;
 };
+
+// Its table in field.toml.
+std::string get_historian_name(size_t historian_index);
+// Of its configuration and its default store.
+std::string get_historian_file_stem(size_t historian_index);
 
 }  // namespace stormmesh

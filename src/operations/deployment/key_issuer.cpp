@@ -69,7 +69,7 @@ void KeyIssuer::issue_keys(HistorianConfig& config) const {
     config.sites[site].keys = derive_ring(site);
     config.sites[site].catalogue.is_retired |= record_.sites.at(site).is_revoked;
   }
-  issue_link_keys(kHistorianId, config.links, config.revocations);
+  issue_link_keys(config.program.id, config.links, config.revocations);
 }
 
 void update_record(DeploymentRecord& record, const HistorianConfig& historian) {

@@ -56,7 +56,9 @@ void ManagementClient::request_stored_keys(std::span<const SiteIndex> sites) {
   next_key_request_us_ = read_monotonic_us() + kMaxRetryPeriodUs;
   for (auto first = sites.begin(); first != sites.end();) {
     const auto end = std::ranges::next(first, StoredKeys::kMaxSiteCount, sites.end());
-    port_.send(kHistorianId, Channel::kStoredKeys, encode_message(StoredKeys{{first, end}}));
+    for (size_t index = 0; index < kMaxHistorianCount; ++index) {
+      port_.send(get_historian_id(index), Channel::kStoredKeys, encode_message(StoredKeys{{first, end}}));
+    }
     first = end;
   }
 }
@@ -69,10 +71,11 @@ int64_t ManagementClient::get_stored_key(SiteIndex site) const {
 bool ManagementClient::receive_answers() {
   bool has_changed = false;
   port_.exchange_datagrams(kFirstRetryPeriodUs, [&](const LinkMessage& message) {
-    if (message.channel == Channel::kStoredKeys && message.peer == kHistorianId) {
+    if (message.channel == Channel::kStoredKeys && find_historian_index(message.peer)) {
       const StoredKeys answer = decode_message<StoredKeys>(message.payload).value_or(StoredKeys{});
       for (size_t index = 0; index < std::min(answer.sites.size(), answer.last_keys.size()); ++index) {
-        stored_keys_[answer.sites[index]] = answer.last_keys[index];
+        int64_t& key = stored_keys_[answer.sites[index]];
+        key = std::max(key, answer.last_keys[index]);
       }
     }
     if (message.channel != Channel::kManagement) {

@@ -32,9 +32,9 @@ class ManagementClient {
   bool receive_answers();
   // Null until the program has answered.
   const ProgramStatus* find_status(EndpointId program) const;
-  // Asks the historian how far it has stored the logs of `sites`, unless it is too early for a repeat.
+  // Asks the historians how far they have stored the logs of `sites`, unless it is too early for a repeat.
   void request_stored_keys(std::span<const SiteIndex> sites);
-  // 0 until the historian has answered for `site`.
+  // The highest that a historian has named for `site`, or 0.
   int64_t get_stored_key(SiteIndex site) const;
 
  private:

@@ -43,7 +43,7 @@ std::vector<std::string> drain_spools(const DeploymentEditor& editor, const Roll
   const auto routes = find_upload_routes(editor.deployment.load_sites(), editor.list_served_sites());
   std::vector<RolloutTask> tasks = editor.make_key_tasks();
   std::erase_if(tasks, [&](const RolloutTask& task) {
-    return task.link.id != kHistorianId && routes[task.link.id].empty();
+    return !find_historian_index(task.link.id) && routes[task.link.id].empty();
   });
   return wait_for_uploads(tasks, editor.deployment.get_record().calendar, options);
 }
@@ -81,7 +81,6 @@ StoragePlan commission_deployment(const City& city, const std::filesystem::path&
   StoragePlan storage_plan;
   std::vector<ControllerConfig> sites =
       plan_sites(city, settings, settings_path, {}, deployment.get_record(), &storage_plan);
-  HistorianConfig historian = plan_historian(deployment.get_record(), settings.historian, sites, sites);
 
   deployment.create_root_secret();
   const KeyIssuer issuer(deployment.load_root_secret(), deployment.get_record());
@@ -89,8 +88,11 @@ StoragePlan commission_deployment(const City& city, const std::filesystem::path&
     issuer.issue_keys(site);
     write_private_file(deployment.get_site_path(site.site.site), format_entries(site.list_entries()));
   }
-  issuer.issue_keys(historian);
-  write_private_file(deployment.get_historian_path(), format_entries(historian.list_entries()));
+  for (const auto& [index, historian_settings] : settings.list_historians()) {
+    HistorianConfig historian = plan_historian(deployment.get_record(), settings, index, sites, sites);
+    issuer.issue_keys(historian);
+    write_private_file(deployment.get_historian_path(index), format_entries(historian.list_entries()));
+  }
   write_private_file(deployment.get_field_settings_path(),
                      settings_path.empty() ? format_default_settings(sites) : settings_text);
   save_network(deployment.get_network_path(), city);
@@ -147,7 +149,7 @@ std::vector<std::string> restart_programs(const std::filesystem::path& directory
   const std::vector<size_t> hop_counts = count_hops_to_root(editor.deployment.load_sites());
   std::vector<RolloutTask> tasks = editor.make_key_tasks();
   std::ranges::stable_sort(tasks, std::greater(), [&](const RolloutTask& task) {
-    return task.link.id == kHistorianId ? SIZE_MAX : hop_counts[task.link.id];
+    return find_historian_index(task.link.id) ? SIZE_MAX : hop_counts[task.link.id];
   });
   return run_rolling_restart(tasks, editor.deployment.get_record().calendar, options);
 }

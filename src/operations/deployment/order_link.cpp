@@ -1,50 +1,71 @@
 #include "operations/deployment/order_link.h"
 
-#include <array>
+#include <algorithm>
+#include <vector>
 
 #include "operations/deployment/deployment.h"
+#include "operations/deployment/historian_rotation.h"
 #include "operations/deployment/management_client.h"
+#include "platform/drivers/monotonic_time.h"
 
 namespace stormmesh {
 namespace {
 
 class DeploymentOrderLink final : public OrderLink {
  public:
-  DeploymentOrderLink(const LinkPeer& historian, double clock_speed, const Calendar& link_calendar)
-      : port_(open_client_port(kOperatorId, std::array{historian}, link_calendar)),
-        clock_speed_(clock_speed) {}
+  DeploymentOrderLink(std::vector<LinkPeer> historians, double clock_speed, const Calendar& link_calendar)
+      : historians_(std::move(historians)),
+        port_(open_client_port(kOperatorId, historians_, link_calendar)),
+        clock_speed_(clock_speed),
+        rotation_(historians_.size(), clock_speed) {}
 
   double get_clock_speed() const override { return clock_speed_; }
+  size_t get_historian_count() const override { return historians_.size(); }
 
   void send_submission(const OrderSubmission& submission) override {
-    port_.send(kHistorianId, Channel::kOrders, encode_message(submission));
+    port_.send(historians_[rotation_.select_historian(read_monotonic_us() / 1000)].id, Channel::kOrders,
+               encode_message(submission));
   }
 
   void receive_answers(int64_t timeout_us, const std::function<void(OrderAnswer)>& handle_answer) override {
     port_.exchange_datagrams(timeout_us, [&](const LinkMessage& message) {
+      const size_t index = std::ranges::find(historians_, message.peer, &LinkPeer::id) - historians_.begin();
       if (std::optional<OrderAnswer> answer = decode_message<OrderAnswer>(message.payload);
-          answer && message.channel == Channel::kOrders) {
+          answer && message.channel == Channel::kOrders &&
+          rotation_.accept_answer(read_monotonic_us() / 1000, index, *answer)) {
         handle_answer(std::move(*answer));
       }
     });
   }
 
  private:
+  std::vector<LinkPeer> historians_;
   LinkPort port_;
   double clock_speed_;
+  HistorianRotation rotation_;
 };
 
 }  // namespace
 
 std::unique_ptr<OrderLink> open_order_link(const LinkPeer& historian, double clock_speed,
                                            const Calendar& link_calendar) {
-  return std::make_unique<DeploymentOrderLink>(historian, clock_speed, link_calendar);
+  return std::make_unique<DeploymentOrderLink>(std::vector{historian}, clock_speed, link_calendar);
+}
+
+std::vector<LinkPeer> load_operator_links(const Deployment& deployment) {
+  std::vector<LinkPeer> links;
+  for (const size_t index : deployment.list_historian_indices()) {
+    const HistorianConfig config = deployment.load_historian(index);
+    links.push_back(make_client_link(kOperatorId, config.program, config.links));
+  }
+  return links;
 }
 
 std::unique_ptr<OrderLink> open_deployment_order_link(const std::filesystem::path& directory) {
-  const HistorianConfig config = Deployment(directory).load_historian();
-  return open_order_link(make_client_link(kOperatorId, config.program, config.links),
-                         config.program.calendar.clock_speed, config.program.calendar);
+  const Deployment deployment(directory);
+  const Calendar& calendar = deployment.get_record().calendar;
+  return std::make_unique<DeploymentOrderLink>(load_operator_links(deployment), calendar.clock_speed,
+                                               calendar);
 }
 
 }  // namespace stormmesh

@@ -11,13 +11,16 @@
 
 namespace stormmesh {
 
-// An operator's way to the historian. Messages may be lost.
+class Deployment;
+
+// An operator's way to the historians, for one order. Messages may be lost.
 class OrderLink {
  public:
   virtual ~OrderLink() = default;
 
   // The rate of the historian's clock, as a multiple of real time.
   virtual double get_clock_speed() const = 0;
+  virtual size_t get_historian_count() const { return 1; }
   virtual void send_submission(const OrderSubmission& submission) = 0;
   // Returns as soon as anything has arrived.
   virtual void receive_answers(int64_t timeout_us, const std::function<void(OrderAnswer)>& handle_answer) = 0;
@@ -27,7 +30,10 @@ class OrderLink {
 std::unique_ptr<OrderLink> open_order_link(const LinkPeer& historian, double clock_speed,
                                            const Calendar& link_calendar);
 
-// Needs the deployment's historian.toml, and not its root secret.
+// One for each historian, with the keys of kOperatorId.
+std::vector<LinkPeer> load_operator_links(const Deployment& deployment);
+
+// Needs the files of the deployment's historians, and not its root secret.
 std::unique_ptr<OrderLink> open_deployment_order_link(const std::filesystem::path& directory);
 
 }  // namespace stormmesh

@@ -22,6 +22,14 @@ ProgramConfig make_program(const DeploymentRecord& record, EndpointId id, const 
   return {record.version, record.deployment_id, id, address, record.calendar};
 }
 
+void add_historian_links(const FieldSettings& settings, EndpointId local, std::vector<LinkPeer>& links) {
+  for (const auto& [index, historian] : settings.list_historians()) {
+    if (get_historian_id(index) != local) {
+      links.push_back({get_historian_id(index), historian.address});
+    }
+  }
+}
+
 bool has_points(const PlcSettings& plc) {
   return plc.level || !plc.actuators.empty() || !plc.totalisers.empty();
 }
@@ -319,7 +327,8 @@ class SitePlanner {
       }
     }
     for (const SiteIndex index : indices_) {
-      configs_[index].links = {{kCommissionerId}, {kHistorianId, settings_.historian.address}};
+      configs_[index].links = {{kCommissionerId}};
+      add_historian_links(settings_, index, configs_[index].links);
       for (const SiteIndex peer : peers[index]) {
         configs_[index].links.push_back({peer, configs_[peer].program.address});
       }
@@ -328,7 +337,10 @@ class SitePlanner {
 
   void check_addresses() const {
     const SocketAddress& historian = settings_.historian.address;
-    std::set<std::string> addresses{format_address(historian)};
+    std::set<std::string> addresses;
+    for (const auto& [index, settings] : settings_.list_historians()) {
+      addresses.insert(format_address(settings.address));
+    }
     for (const SiteIndex index : indices_) {
       const ControllerConfig& config = configs_[index];
       const std::string address = format_address(config.program.address);
@@ -409,12 +421,14 @@ std::vector<ControllerConfig> plan_new_sites(const City& city, const Commissioni
   return SitePlanner(city, settings, settings_path, {}, record).plan(commissioning);
 }
 
-HistorianConfig plan_historian(const DeploymentRecord& record, const HistorianSettings& settings,
-                               std::span<const ControllerConfig> installed,
+HistorianConfig plan_historian(const DeploymentRecord& record, const FieldSettings& settings,
+                               size_t historian_index, std::span<const ControllerConfig> installed,
                                std::span<const ControllerConfig> targets) {
-  HistorianConfig config{.store = settings.store,
-                         .program = make_program(record, kHistorianId, settings.address),
+  const HistorianSettings own = settings.list_historians().at(historian_index);
+  HistorianConfig config{.store = own.store,
+                         .program = make_program(record, get_historian_id(historian_index), own.address),
                          .links = {{kCommissionerId}, {kOperatorId}}};
+  add_historian_links(settings, config.program.id, config.links);
   for (const ControllerConfig& target : targets) {
     const ControllerConfig& previous = installed[target.site.site];
     HistorianSite& site = config.sites.emplace_back();

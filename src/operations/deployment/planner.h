@@ -27,8 +27,8 @@ std::vector<ControllerConfig> plan_new_sites(const City& city, const Commissioni
                                              DeploymentRecord& record);
 
 // The historian that serves both versions of each site. The two spans have one size.
-HistorianConfig plan_historian(const DeploymentRecord& record, const HistorianSettings& settings,
-                               std::span<const ControllerConfig> installed,
+HistorianConfig plan_historian(const DeploymentRecord& record, const FieldSettings& settings,
+                               size_t historian_index, std::span<const ControllerConfig> installed,
                                std::span<const ControllerConfig> targets);
 
 }  // namespace stormmesh

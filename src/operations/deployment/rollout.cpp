@@ -336,7 +336,7 @@ std::vector<std::string> wait_for_uploads(std::span<const RolloutTask> tasks, co
   std::vector<SiteIndex> sites;
   const auto note_last_key = [&](const RolloutTask& task, const ProgramStatus& status) {
     last_keys[task.link.id] = status.last_key;
-    if (task.link.id != kHistorianId) {
+    if (!find_historian_index(task.link.id)) {
       sites.push_back(task.link.id);
     }
     return true;

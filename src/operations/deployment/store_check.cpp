@@ -4,6 +4,7 @@
 
 #include "operations/deployment/management_client.h"
 #include "operations/deployment/rollout.h"
+#include "operations/deployment/store_selector.h"
 #include "platform/support/input_error.h"
 #include "services/historian/store/store_identity.h"
 
@@ -28,9 +29,9 @@ bool is_historian_on_other_store(const HistorianConfig& config, Database& store)
     if (last_answer_us >= first_answer_us + kCommitTimeoutUs) {
       return true;
     }
-    client.send_request(kHistorianId);
+    client.send_request(config.program.id);
     client.receive_answers();
-    const ProgramStatus* status = client.find_status(kHistorianId);
+    const ProgramStatus* status = client.find_status(config.program.id);
     if (status == nullptr || status->answer_count == last_status.answer_count) {
       continue;
     }
@@ -49,18 +50,19 @@ bool is_historian_on_other_store(const HistorianConfig& config, Database& store)
 }  // namespace
 
 StoreLocation load_checked_store_location(const Deployment& deployment) {
-  if (const std::filesystem::path path = get_pending_path(deployment.get_historian_path());
-      exists(path) && load_config<HistorianConfig>(path).store != deployment.load_historian().store) {
+  const size_t index = StoreSelector(deployment).select_historian_index();
+  if (const std::filesystem::path path = get_pending_path(deployment.get_historian_path(index));
+      exists(path) && load_config<HistorianConfig>(path).store != deployment.load_historian(index).store) {
     throw InputError(fmt::format(
         "{}: the historian may have moved to another store; repeat `stormmesh apply` to finish the change",
         path.string()));
   }
-  StoreLocation location = deployment.load_store_location();
+  StoreLocation location = deployment.load_store_location(index);
   Database store = open_input_store(location, StoreAccess::kReadOnly);
   check_deployment_id(store, deployment.get_record().deployment_id);
   if (std::holds_alternative<std::filesystem::path>(location) &&
       !store.get_connection().is_temporary_copy() &&
-      is_historian_on_other_store(deployment.load_historian(), store)) {
+      is_historian_on_other_store(deployment.load_historian(index), store)) {
     throw InputError(fmt::format(
         "{}: the running historian commits to another file; set `store` in field.toml to that file's "
         "absolute path, run `stormmesh apply`, and run this command on the historian's machine",

@@ -5,7 +5,7 @@
 
 namespace stormmesh {
 
-// As Deployment::load_store_location. Throws InputError if the store cannot be opened or is another
+// The one that StoreSelector chooses. Throws InputError if the store cannot be opened or is another
 // deployment's, if a move is unfinished, or if it is an SQLite file to which the running historian does not
 // commit.
 StoreLocation load_checked_store_location(const Deployment& deployment);

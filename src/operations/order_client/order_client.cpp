@@ -12,7 +12,7 @@ namespace stormmesh {
 namespace {
 
 constexpr int64_t kRetryPeriodUs = 100'000;
-// Covers a restart of the historian, and two cycles of a gateway in real time.
+// For each historian. It covers a restart, and two cycles of a gateway in real time.
 constexpr int64_t kAnswerTimeoutUs = 15'000'000;
 constexpr size_t kMaxNameBytes = 500;
 constexpr double kMaxOverrideS = kMaxOverrideMs / 1000.0;
@@ -50,11 +50,12 @@ OrderReceipt send_order(OrderLink& link, const OperatorOrder& order,
                                 link.get_clock_speed() / 1000) +
            2;
   };
+  const int64_t timeout_us = kAnswerTimeoutUs * static_cast<int64_t>(link.get_historian_count());
   int64_t queued_us = start_us;  // When the order last waited behind others for a gateway's copy.
   const auto has_timed_out = [&] {
     const int64_t now_us = read_monotonic_us();
     return (now_us - start_us) / 1000 >= acknowledgement_timeout.count() &&
-           ((answer && answer->is_replicated) || now_us - queued_us >= kAnswerTimeoutUs);
+           ((answer && answer->is_replicated) || now_us - queued_us >= timeout_us);
   };
   for (int64_t retry_us = 0; !exchange.is_finished() && !has_timed_out();) {
     if (read_monotonic_us() >= retry_us) {
@@ -69,7 +70,7 @@ OrderReceipt send_order(OrderLink& link, const OperatorOrder& order,
   if (!answer) {
     throw std::runtime_error(
         fmt::format("the historian did not answer within {} s, so the order may not be stored; send it again",
-                    kAnswerTimeoutUs / 1'000'000));
+                    timeout_us / 1'000'000));
   }
   if (!answer->refusal.empty() && exchange.may_be_stored()) {
     throw std::runtime_error(
@@ -90,7 +91,7 @@ OrderReceipt send_order(OrderLink& link, const OperatorOrder& order,
     throw std::runtime_error(
         fmt::format("order {} is pending, but no gateway confirmed a copy within {} s, so it would be lost "
                     "with the historian's disk; send it again",
-                    answer->order_id, kAnswerTimeoutUs / 1'000'000));
+                    answer->order_id, timeout_us / 1'000'000));
   }
   return {answer->order_id, answer->state, answer->warning};
 }

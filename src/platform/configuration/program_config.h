@@ -48,6 +48,17 @@ inline bool has_older_keys(const SiteKeyRing& next, const SiteKeyRing& running) 
 inline constexpr const char* kOlderKeysError =
     "its keys are older than the running ones, so it would undo a revocation or a rotation";
 
+// Of the historians among `links`, in their order.
+inline std::vector<size_t> list_historian_indices(std::span<const LinkPeer> links) {
+  std::vector<size_t> indices;
+  for (const LinkPeer& link : links) {
+    if (const std::optional<size_t> index = find_historian_index(link.id)) {
+      indices.push_back(*index);
+    }
+  }
+  return indices;
+}
+
 // A machine may be known by an address that is not its own, so only a loopback address is bound as it is.
 inline SocketAddress get_bind_address(const SocketAddress& address) {
   return {address.is_loopback() ? address.ipv4 : INADDR_ANY, address.port};

@@ -1,6 +1,7 @@
 #include "services/controller/link_radio.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace stormmesh {
 namespace {
@@ -49,10 +50,36 @@ void LinkRadio::transmit_frame(Instant built_at, std::span<const uint8_t> payloa
   port_.send_to_sites(Channel::kRadio, payload, built_us);
 }
 
+int64_t LinkBackhaul::read_time_ms() const {
+  return static_cast<int64_t>(static_cast<double>(port_.read_time_us()) * clock_ratio_ / 1000);
+}
+
 void LinkBackhaul::accept_message(const LinkMessage& message) {
-  if (!message.payload.empty()) {
-    messages_.emplace_back(message.earliest_send_us,
-                           std::vector(message.payload.begin(), message.payload.end()));
+  std::vector bytes(message.payload.begin(), message.payload.end());
+  const size_t index = find_historian_index(message.peer).value_or(0);
+  const std::span<const uint8_t> adapted =
+      historian_indices_.size() > 1 ? multiplexer_.adapt_incoming_message(read_time_ms(), index, bytes)
+                                    : bytes;
+  if (!adapted.empty()) {
+    messages_.emplace_back(message.earliest_send_us, std::vector(adapted.begin(), adapted.end()));
+  }
+}
+
+void LinkBackhaul::set_historians(const std::vector<size_t>& indices) {
+  if (std::exchange(historian_indices_, indices) != indices) {
+    multiplexer_ = {};
+  }
+}
+
+void LinkBackhaul::send_message(std::span<const uint8_t> message) {
+  for (const size_t index : historian_indices_) {
+    std::vector bytes(message.begin(), message.end());
+    if (const std::span<const uint8_t> adapted =
+            historian_indices_.size() > 1 ? multiplexer_.adapt_outgoing_message(read_time_ms(), index, bytes)
+                                          : message;
+        !adapted.empty()) {
+      port_.send(get_historian_id(index), Channel::kBackhaul, adapted);
+    }
   }
 }
 

@@ -5,6 +5,7 @@
 #include <deque>
 #include <vector>
 
+#include "core/node/backhaul_multiplexer.h"
 #include "platform/drivers/system_clock.h"
 #include "platform/link/link_port.h"
 
@@ -46,17 +47,21 @@ class LinkBackhaul final : public Backhaul {
   // See BootDevices::get_clock_ratio.
   LinkBackhaul(LinkPort& port, double clock_ratio) : port_(port), clock_ratio_(clock_ratio) {}
 
-  // Queues a message of the historian.
+  // By their indices.
+  void set_historians(const std::vector<size_t>& indices);
+  // Queues a message of one of them.
   void accept_message(const LinkMessage& message);
 
   std::optional<BackhaulMessage> receive_message() override;
-  void send_message(std::span<const uint8_t> message) override {
-    port_.send(kHistorianId, Channel::kBackhaul, message);
-  }
+  void send_message(std::span<const uint8_t> message) override;
 
  private:
+  int64_t read_time_ms() const;
+
   LinkPort& port_;
   double clock_ratio_;
+  std::vector<size_t> historian_indices_;
+  BackhaulMultiplexer multiplexer_;
   std::deque<std::pair<int64_t, std::vector<uint8_t>>> messages_;  // With LinkMessage::earliest_send_us.
   std::vector<uint8_t> delivered_bytes_;
 };

@@ -5,6 +5,7 @@
 #include <memory>
 #include <random>
 
+#include "core/controller/uplink/replica_store.h"
 #include "core/node/boot_sequencer.h"
 #include "core/node/site_loop.h"
 #include "platform/configuration/managed_program.h"
@@ -96,6 +97,7 @@ class SiteService {
         boot_.reset();  // A serial line can be open only once.
         boot_ = std::make_unique<Boot>(program_.get_config(), *devices_, program_.get_port());
         cycle_count_at_change_ = 0;
+        connect_historians();
       }
       if (boot_->devices->read_clock_step_ms() != 0) {
         log_line("the wall clock has been set; booting again to date records by it");
@@ -105,7 +107,9 @@ class SiteService {
       run_node();
       const Duration uptime = read_uptime();
       if (const std::optional<EpochRequest> request = sequencer_.take_request(uptime)) {
-        program_.get_port().send(kHistorianId, Channel::kEpoch, encode_message(*request));
+        for (const size_t index : list_historian_indices(program_.get_config().links)) {
+          program_.get_port().send(get_historian_id(index), Channel::kEpoch, encode_message(*request));
+        }
       }
       program_.serve(*boot_, sequencer_.get_timeout(uptime, boot_->node.has_value()), get_readiness(),
                      std::bind_front(&SiteService::handle_message, this));
@@ -122,8 +126,18 @@ class SiteService {
     }
   }
 
+  // A gateway's controller reserves the first historian's replica itself.
+  void connect_historians() {
+    const std::vector<size_t> indices = list_historian_indices(program_.get_config().links);
+    boot_->backhaul.set_historians(indices);
+    if (boot_->site.is_gateway && indices.size() > 1) {
+      reserve_replica(boot_->site.log, boot_->devices->get_disk(), std::ranges::max(indices));
+    }
+  }
+
   void handle_change(const ControllerConfig& previous) {
     keys_ = RingKeyStore(program_.get_config().keys);
+    connect_historians();
     if (program_.get_config().needs_reboot_from(previous)) {
       needs_reboot_ = true;
     } else if (boot_->observer) {
@@ -200,9 +214,9 @@ class SiteService {
   void handle_message(const LinkMessage& message) {
     if (message.channel == Channel::kRevocation) {
       handle_revocation(message.payload);
-    } else if (message.peer == kHistorianId && message.channel == Channel::kBackhaul && boot_->node) {
+    } else if (find_historian_index(message.peer) && message.channel == Channel::kBackhaul && boot_->node) {
       boot_->backhaul.accept_message(message);
-    } else if (message.peer == kHistorianId && message.channel == Channel::kEpoch) {
+    } else if (find_historian_index(message.peer) && message.channel == Channel::kEpoch) {
       if (const auto answer = decode_extended_message<EpochAnswer>(message.payload, sizeof(bool))) {
         handle_epoch_answer(*answer);
       }

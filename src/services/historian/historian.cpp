@@ -13,11 +13,14 @@
 #include "platform/support/text_file.h"
 #include "services/historian/backup/store_copy.h"
 #include "services/historian/ingest/announced_epochs.h"
+#include "services/historian/ingest/gateway_contact.h"
 #include "services/historian/ingest/gateway_links.h"
 #include "services/historian/ingest/moved_actuators.h"
 #include "services/historian/orders/author_name.h"
 #include "services/historian/orders/operator_session.h"
 #include "services/historian/orders/order_admission.h"
+#include "services/historian/replication/key_ranges.h"
+#include "services/historian/replication/peer_copier.h"
 #include "services/historian/replication/replicator.h"
 #include "services/historian/store/archive.h"
 
@@ -28,6 +31,8 @@ namespace {
 constexpr int64_t kMinBacklogAgeMs = 1'200'000;
 // A backlog has ended when none of its records has arrived for this long.
 constexpr int64_t kBacklogPauseMs = 600'000;
+// Above the longest that a historian waits for its replicas before it grants an epoch.
+constexpr int64_t kEpochGrantTimeoutMs = 600'000;
 
 bool is_from_backlog(std::span<const uint8_t> item, int64_t now_ms) {
   WireReader reader(item);
@@ -50,6 +55,7 @@ class Historian::Implementation {
       : catalogue(std::move(site_catalogue)),
         options(std::move(boot_options)),
         archive_(location, catalogue, options) {
+    archive_.get_catch_up().set_peer_copies(peers.list_copies());
     update_downlink_work(options.boot_ms);
   }
 
@@ -78,6 +84,11 @@ class Historian::Implementation {
     if (!replicator.is_reading()) {
       catch_up.finish_replicas();
     }
+    if (has_peers()) {
+      peers.begin_commit();
+      catch_up.set_peer_copies(peers.list_copies());
+      archive.get_monitor().set_peer_silent(peers.has_silent_peer());
+    }
     if (stored_items_.empty() && stored_statuses_.entries.empty() && !catch_up.is_catching_up() &&
         !(needs_heartbeat && catch_up.is_heartbeat_due(now_ms))) {
       return;
@@ -91,6 +102,50 @@ class Historian::Implementation {
     } else {
       store_items();
     }
+  }
+
+  bool has_peers() const { return !options.peer_indices.empty(); }
+
+  SummaryAnswer answer_request(int64_t now_ms, const SummaryRequest& request) {
+    Archive& archive = await_archive();
+    const CatchUp& catch_up = archive.get_catch_up();
+    SummaryAnswer answer{request.id, options.boot_id, collector.get_round_hash(),
+                         now_ms - collector.get_round_ms()};
+    for (size_t site = request.first_site;
+         site < catalogue.size() && answer.sites.size() < kMaxPeerContentSize / sizeof(SiteSummary); ++site) {
+      const SiteLog& log = archive.get_log(site);
+      const bool has_copies = catalogue[site].is_gateway && catch_up.reaches_gateway() &&
+                              !contact.is_dropped() && !catch_up.lacks_gateway_copies(site);
+      answer.sites.push_back({pack_key(log.get_last_key()), compute_key_digest(archive.get_stored_keys(site)),
+                              std::max(log.get_last_epoch(), announced_epochs_.get_epoch(site)),
+                              static_cast<uint8_t>(has_copies)});
+    }
+    return answer;
+  }
+
+  std::optional<RecordAnswer> answer_request(int64_t now_ms, const RecordRequest& request) {
+    if (request.site >= catalogue.size()) {
+      return std::nullopt;
+    }
+    Archive& archive = await_archive();
+    RecordAnswer answer =
+        answer_record_request(request, archive.get_stored_keys(request.site),
+                              std::bind_front(&Archive::read_record, &archive, now_ms, request.site));
+    answer.boot_id = options.boot_id;
+    return answer;
+  }
+
+  std::optional<RowAnswer> answer_request(int64_t /*now_ms*/, const RowRequest& request) {
+    return answer_row_request(await_archive().get_database(), request);
+  }
+
+  // Two grants to one boot would make it boot again, so the first historian that answers its peers has a
+  // turn.
+  bool may_grant_epoch(int64_t now_ms, SiteIndex site, int64_t boot_id) {
+    auto& [first_boot_id, first_request_ms] =
+        epoch_requests_.try_emplace(site, boot_id, now_ms).first->second;
+    first_request_ms = std::exchange(first_boot_id, boot_id) == boot_id ? first_request_ms : now_ms;
+    return !peers.has_preceding_peer() || now_ms >= first_request_ms + kEpochGrantTimeoutMs;
   }
 
   void update_downlink_work(int64_t now_ms) {
@@ -113,6 +168,7 @@ class Historian::Implementation {
       }
     }
     update_downlink_work(now_ms);
+    peers.finish_commit(now_ms);
     const std::vector ranges = archive.take_stored_ranges();
     if (options.handle_commit) {
       options.handle_commit(now_ms, ranges);
@@ -228,8 +284,13 @@ class Historian::Implementation {
                                  ? request.age_ms > now_ms - options.boot_ms &&
                                        archive.get_catch_up().awaits_site(now_ms, request.site)
                                  : !has_site_orders(now_ms, request.site);
-    return is_outdated ? OrderState::kPending
-                       : archive.get_orders().get_entry(actuator).get_answered_state(now_ms, order);
+    // Only the historian that took an override sends it, and the site's log shows the outcome to all.
+    const bool is_sent_by_peer = has_peers() && order.action == OrderAction::kOverride &&
+                                 order.state == OrderState::kUnknown && !order.end &&
+                                 now_ms < order.submitted_ms + kMaxAcknowledgementDelayMs;
+    return is_outdated || is_sent_by_peer
+               ? OrderState::kPending
+               : archive.get_orders().get_entry(actuator).get_answered_state(now_ms, order);
   }
 
   // Throws InputError, but never for an order that has been taken.
@@ -313,6 +374,12 @@ class Historian::Implementation {
   GatewayLinks links{catalogue, options};
   StatusCollector collector{catalogue, options};
   Replicator replicator{catalogue, options, links};
+  PeerCopier peers{catalogue,
+                   options,
+                   {std::bind_front(&Implementation::await_archive, this),
+                    std::bind_front(&Implementation::add_item, this),
+                    std::bind_front(&StatusCollector::accept_round, &collector)}};
+  GatewayContact contact{options, std::bind_front(&StatusCollector::poll_gateways, &collector)};
   OperatorSession session{options.boot_id};
   OrderDispatcher dispatcher;
   std::vector<ReceivedItem> received_items;
@@ -326,6 +393,7 @@ class Historian::Implementation {
  private:
   Archive archive_;
   AnnouncedEpochs announced_epochs_{archive_.get_database()};
+  std::map<SiteIndex, std::pair<int64_t, int64_t>> epoch_requests_;  // The boot that asks, and since when.
   std::vector<ReceivedItem> stored_items_;
   StatusBatch stored_statuses_;
   std::future<void> writer_;  // Last, because its destructor waits for a thread that uses the others.
@@ -339,6 +407,13 @@ Historian::~Historian() = default;
 void Historian::handle_message(int64_t now_ms, SiteIndex gateway, std::span<const uint8_t> message) {
   Implementation& state = *implementation_;
   const uint8_t tag = message.empty() ? 0 : message[0];
+  if (tag == kDropNoticeTag) {
+    state.contact.handle_drop_notice(gateway);
+    return;
+  }
+  if (tag != kReplicaFrameTag) {
+    state.contact.handle_message(now_ms, gateway);
+  }
   if (tag == kReportFrameTag) {
     state.collector.handle_report(now_ms, gateway, message);
   } else if (tag == kReplicaFrameTag) {
@@ -349,6 +424,25 @@ void Historian::handle_message(int64_t now_ms, SiteIndex gateway, std::span<cons
   }
 }
 
+void Historian::handle_peer_message(int64_t now_ms, size_t historian_index,
+                                    std::span<const uint8_t> message) {
+  Implementation& state = *implementation_;
+  const auto handle_body = [&](const auto& body) {
+    if constexpr (requires { state.answer_request(now_ms, body); }) {
+      if (const std::optional answer = state.answer_request(now_ms, body)) {
+        state.options.send_to_peer(historian_index, encode_message(PeerMessage(*answer)));
+      }
+    } else {
+      state.peers.handle_answer(now_ms, historian_index, body);
+    }
+  };
+  if (const std::optional<PeerMessage> decoded = decode_message<PeerMessage>(message)) {
+    std::visit(handle_body, *decoded);
+  }
+}
+
+bool Historian::needs_restart() const { return implementation_->contact.is_dropped(); }
+
 void Historian::commit(int64_t now_ms) {
   implementation_->begin_commit(now_ms, true);
   implementation_->finish_commit(now_ms);
@@ -357,7 +451,8 @@ void Historian::commit(int64_t now_ms) {
 void Historian::begin_commit(int64_t now_ms) { implementation_->begin_commit(now_ms, false); }
 
 bool Historian::is_commit_awaited(int64_t now_ms) const {
-  return implementation_->has_downlink_work || now_ms < implementation_->backlog_end_ms;
+  return implementation_->has_downlink_work || now_ms < implementation_->backlog_end_ms ||
+         implementation_->peers.has_work();
 }
 
 bool Historian::has_complete_replicas() const { return implementation_->replicator.has_complete_replicas(); }
@@ -370,13 +465,17 @@ void Historian::handle_tick(int64_t now_ms) {
   Implementation& state = *implementation_;
   state.collector.handle_tick(now_ms);
   state.advance_replicas(now_ms);
+  state.peers.handle_tick(now_ms);
   if (!state.has_downlink_work) {
     return;
   }
   state.send_due_orders(now_ms);
   if (now_ms >= state.next_resend_ms) {
     Archive& archive = state.await_archive();
-    archive.get_receipts().send_receipts(now_ms, archive.get_statuses(), state.options.keys, state.links);
+    archive.get_receipts().send_receipts(
+        now_ms, archive.get_statuses(), state.options.keys, state.links, [&](SiteIndex site) {
+          return state.peers.is_peer_ahead(site, archive.get_log(site).get_last_key());
+        });
     state.next_resend_ms = now_ms + kSamplePeriod.count();
   }
 }
@@ -406,7 +505,7 @@ std::optional<StoredOrder> Historian::submit_order(int64_t now_ms, const OrderRe
         other_site->name));
   }
   // A lockout is right whatever the historian has lost, so it never waits.
-  if ((!is_current && request.action != OrderAction::kLockout) ||
+  if ((request.action != OrderAction::kLockout && !(is_current && state.contact.confirm_contact(now_ms))) ||
       (is_bug_planted("orders_wait_for_clock") &&
        now_ms < state.options.boot_ms - state.options.clock_step_ms)) {
     return std::nullopt;
@@ -438,7 +537,8 @@ OrderAnswer Historian::answer_submission(int64_t now_ms, const OrderSubmission& 
       state.check_submission(submission, request, is_shadow);
       if (submission.is_replicated || submit_order(now_ms, request)) {
         answer = state.make_answer(now_ms, submission, request);
-      } else if (!request.is_dry_run && state.has_site_orders(now_ms, request.site)) {
+      } else if (!request.is_dry_run && state.has_site_orders(now_ms, request.site) &&
+                 state.contact.confirm_contact(now_ms)) {
         answer.warning =
             request.action != OrderAction::kRelease
                 ? "another order on that asset overtook this one, which is not confirmed; send it again"
@@ -477,12 +577,16 @@ std::optional<uint32_t> Historian::answer_epoch_request(int64_t now_ms, SiteInde
     state.replicator.skip_replica(site);
   }
   const std::optional<uint32_t> replicated_epoch = state.replicator.find_last_epoch(now_ms, site);
-  const uint32_t epoch =
-      std::max({replicated_epoch.value_or(0), state.await_archive().get_log(site).get_last_epoch(),
-                state.await_announced_epochs().get_epoch(site)});
+  const std::optional<uint32_t> peer_epoch = state.peers.find_last_epoch(site);
+  if (needs_epoch && !state.may_grant_epoch(now_ms, site, boot_id)) {
+    return std::nullopt;
+  }
+  const uint32_t epoch = std::max({replicated_epoch.value_or(0), peer_epoch.value_or(0),
+                                   state.await_archive().get_log(site).get_last_epoch(),
+                                   state.await_announced_epochs().get_epoch(site)});
   // A site with a counter on its disk boots within seconds anyway, so a lower bound serves it better than
   // none.
-  if (!replicated_epoch && (needs_epoch || epoch == 0)) {
+  if (!(replicated_epoch && peer_epoch) && (needs_epoch || epoch == 0)) {
     return std::nullopt;
   }
   AnnouncedEpochs& announced_epochs = state.await_announced_epochs();
@@ -491,7 +595,10 @@ std::optional<uint32_t> Historian::answer_epoch_request(int64_t now_ms, SiteInde
       (announced_epochs.is_newest_boot(site, boot_id) && announced_epochs.get_epoch(site) == epoch)) {
     return epoch;
   }
-  const std::optional<bool> is_new = epoch == 0 ? state.replicator.claim_first_epoch(now_ms, site) : false;
+  // Only the first historian's replicas hold the reservations of epoch 1.
+  const std::optional<bool> is_new = epoch == 0 && state.options.historian_index == 0
+                                         ? state.replicator.claim_first_epoch(now_ms, site)
+                                         : false;
   if (!is_new) {
     return std::nullopt;
   }

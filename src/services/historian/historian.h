@@ -57,6 +57,10 @@ struct HistorianOptions {
   bool has_unmerged_store = false;  // The old store of a move has not been copied whole yet.
   ClockOrigin clock_origin;
   LevelRetention level_retention;
+  size_t historian_index = 0;
+  std::vector<size_t> peer_indices;  // Of the deployment's other historians.
+  // Sends a message of at most 1,200 bytes to one of them.
+  std::function<void(size_t historian_index, std::span<const uint8_t> message)> send_to_peer;
 };
 
 // Every `now_ms` is on the I/O clock.
@@ -68,6 +72,11 @@ class Historian {
 
   // Buffers a gateway's message, of at most 1,200 bytes, and confirms its receipt. Ignores a malformed one.
   void handle_message(int64_t now_ms, SiteIndex gateway, std::span<const uint8_t> message);
+  // Answers another historian's request, or buffers its answer. Ignores a malformed message.
+  void handle_peer_message(int64_t now_ms, size_t historian_index, std::span<const uint8_t> message);
+  // Whether a gateway has gone on without it, as in a pause or a partition. It then has to catch up as after
+  // a boot.
+  bool needs_restart() const;
 
   // Makes everything received durable in one transaction, then acknowledges it. Readers see it from then
   // on. Call it at least every 10 simulated minutes; it costs nothing when nothing has arrived.

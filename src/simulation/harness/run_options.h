@@ -11,6 +11,8 @@
 
 namespace stormmesh {
 
+class HistorianHost;
+
 // How long the logs may take to reach the historian after the storm, or after a fault that outlasts it.
 inline constexpr int64_t kDrainTimeoutMs = 2 * 3'600'000;
 
@@ -40,6 +42,8 @@ struct RunOptions {
   // In the simulator. Each commit is a real transaction and sync, so this is long unless a test is timing
   // one.
   int64_t commit_period_ms = 300'000;
+  // In the simulator: a test's historians, in place of the run's own. Such a run is not resumable.
+  HistorianHost* historian_host = nullptr;
 };
 
 }  // namespace stormmesh

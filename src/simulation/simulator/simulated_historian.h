@@ -13,11 +13,11 @@
 #include "simulation/harness/historian_clock.h"
 #include "simulation/harness/operator_orders.h"
 #include "simulation/harness/run_options.h"
-#include "simulation/simulator/backhaul_queue.h"
+#include "simulation/simulator/historian_host.h"
 
 namespace stormmesh {
 
-class SimulatedHistorian {
+class SimulatedHistorian final : public HistorianHost {
  public:
   // What a resumed run continues from, beside the database.
   struct Progress {
@@ -31,19 +31,15 @@ class SimulatedHistorian {
                      const RootSecret& root, bool uses_writer_thread, const RunOptions& options,
                      const Progress& progress);
 
-  // Empties `messages`. They are lost if the historian is down.
-  void receive(int64_t now_ms, BackhaulQueue& messages);
-  // Call once in each sample period. `is_final` shortens the commit period.
-  void advance(int64_t now_ms, bool is_final);
-  BackhaulQueue& get_replies() { return replies_; }
+  void receive(int64_t now_ms, BackhaulQueue& messages) override;
+  void advance(int64_t now_ms, bool is_final) override;
+  BackhaulQueue& get_replies() override { return replies_; }
 
   // Copies what is committed to `database_path`. The historian must be up.
   Progress save_progress(int64_t now_ms, const std::filesystem::path& database_path) const;
 
-  // Null while it is down.
-  const Historian* find_historian() const { return server_ ? server_->find_historian() : nullptr; }
-  // Boots the historian if it is down, and commits, so that the database is whole for its readers.
-  const Historian& finish(int64_t now_ms);
+  const Historian* find_historian() const override { return server_ ? server_->find_historian() : nullptr; }
+  const Historian& finish(int64_t now_ms) override;
 
  private:
   void apply_fault(const FaultEvent& event);

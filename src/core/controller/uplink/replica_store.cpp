@@ -3,14 +3,16 @@
 #include <array>
 
 #include "core/controller/event_log/disk_layout.h"
+#include "core/protocol/endpoint.h"
 #include "core/protocol/planted_bug.h"
 #include "core/protocol/replica_frame.h"
 
 namespace stormmesh {
 
-void reserve_replica(const LogConfig& config, Disk& disk) {
+void reserve_replica(const LogConfig& config, Disk& disk, size_t historian_index) {
   if (!is_bug_planted("unreserved_replica")) {
-    disk.reserve(get_replica_offset(config) + uint64_t{kReplicaBlockCount} * kReplicaBlockSize);
+    disk.reserve(get_replica_offset(config) +
+                 (uint64_t{kReplicaStride} * historian_index + kReplicaBlockCount) * kReplicaBlockSize);
   }
 }
 
@@ -18,7 +20,9 @@ void serve_replica_request(const LogConfig& config, uint32_t epoch, uint32_t& se
                            std::span<const uint8_t> request, Platform& platform) {
   const bool is_read = request.size() == sizeof(ReplicaHeader);
   auto header = WireReader(request).read<ReplicaHeader>();
-  if (!is_read && (request.size() != kMaxReplicaMessageSize || header.block_index >= kReplicaBlockCount)) {
+  if (!is_read && (request.size() != kMaxReplicaMessageSize ||
+                   header.block_index % kReplicaStride >= kReplicaBlockCount ||
+                   header.block_index / kReplicaStride >= kMaxHistorianCount)) {
     return;
   }
   session = is_read ? uint32_t{header.session} : session;

@@ -1,6 +1,7 @@
 // P2: a gateway's end of the historian's replica.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <span>
 
@@ -11,7 +12,7 @@ namespace stormmesh {
 
 // So that a disk that fills later does not end the replication. Without the space the gateway still controls
 // and uploads, and the historian raises an alarm when a write fails.
-void reserve_replica(const LogConfig& config, Disk& disk);
+void reserve_replica(const LogConfig& config, Disk& disk, size_t historian_index = 0);
 
 // Reads or durably writes one block, and replies. Ignores a malformed `request`. `session` is that of the
 // last read. A write of any other is a late one, and the reply to it has epoch 0.

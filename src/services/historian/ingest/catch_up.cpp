@@ -24,6 +24,9 @@ void CatchUp::start(int64_t boot_ms, const std::vector<SiteIndex>& lacking_sites
     sites_[site] = {};
   }
   for (size_t site = 0; site < catalogue_.size(); ++site) {
+    if (catalogue_[site].is_gateway) {
+      gateways_.push_back(site);
+    }
     statuses_.set_stage(site, sites_.contains(site) ? CatchUpStage::kUnknown : CatchUpStage::kComplete);
   }
   retired_sites_ = std::move(retired_sites);
@@ -60,11 +63,13 @@ void CatchUp::update_site(int64_t now_ms, SiteIndex site, const LogProgress& log
 }
 
 void CatchUp::update_stages(OrderQueue& orders) {
-  if (!lacks_replicas_) {
-    for (const SiteIndex site : std::exchange(retired_sites_, {})) {
+  std::erase_if(retired_sites_, [&](SiteIndex site) {
+    const bool is_complete = !lacks_replicas_ && !peer_copies_.lacks_records[site];
+    if (is_complete) {
       statuses_.set_stage(site, CatchUpStage::kComplete);
     }
-  }
+    return is_complete;
+  });
   for (auto entry = sites_.begin(); entry != sites_.end();) {
     auto& [site, lacking] = *entry;
     if (lacking.stage == CatchUpStage::kReporting && statuses_.get_order_digest(site) &&
@@ -74,9 +79,12 @@ void CatchUp::update_stages(OrderQueue& orders) {
     }
     // Only the gateways have an order that never needed to reach its site.
     const bool may_lack_orders = orders.may_have_lost_orders(site) && awaits_gateways(heartbeat_ms_);
-    const CatchUpStage stage = (lacking.has_gap && lacks_replicas_) || may_lack_orders
-                                   ? std::min(lacking.stage, CatchUpStage::kOrdersKnown)
-                                   : lacking.stage;
+    CatchUpStage stage = lacking.stage;
+    if (peer_copies_.lacks_records[site]) {
+      stage = std::min(stage, CatchUpStage::kReporting);
+    } else if ((lacking.has_gap && lacks_replicas_) || may_lack_orders) {
+      stage = std::min(stage, CatchUpStage::kOrdersKnown);
+    }
     statuses_.set_stage(site, stage);
     if (stage == CatchUpStage::kComplete) {
       Statement(database_, "DELETE FROM lacking_sites WHERE site_id = ?").run(site);
@@ -85,14 +93,16 @@ void CatchUp::update_stages(OrderQueue& orders) {
       ++entry;
     }
   }
-  orders.mark_unverified_lockouts(
-      std::ranges::any_of(sites_, [&](const auto& entry) { return catalogue_[entry.first].is_gateway; }));
+  orders.mark_unverified_lockouts(std::ranges::any_of(sites_, [&](const auto& entry) {
+    return catalogue_[entry.first].is_gateway && !peer_copies_.has_order_copies[entry.first];
+  }));
 }
 
 void CatchUp::write_heartbeat(int64_t now_ms) {
   heartbeat_ms_ = now_ms;
-  is_catching_up_ = std::ranges::any_of(
-      sites_, [&](const auto& entry) { return is_awaited(now_ms, entry.first, kMinSiteWaitMs); });
+  is_catching_up_ = std::ranges::any_of(sites_, [&](const auto& entry) {
+    return peer_copies_.lacks_records[entry.first] || is_awaited(now_ms, entry.first, kMinSiteWaitMs);
+  });
   Statement(database_, "UPDATE heartbeat SET time_ms = ?, is_catching_up = ?").run(now_ms, is_catching_up_);
 }
 
@@ -111,13 +121,21 @@ bool CatchUp::is_awaited(int64_t now_ms, SiteIndex site, int64_t min_wait_ms) co
 }
 
 bool CatchUp::awaits_site(int64_t now_ms, SiteIndex site, CatchUpStage stage) const {
-  return get_stage(site) < stage && is_awaited(now_ms, site, kMinSiteWaitMs);
+  return peer_copies_.lacks_records[site] ||
+         (get_stage(site) < stage && is_awaited(now_ms, site, kMinSiteWaitMs));
+}
+
+bool CatchUp::reaches_gateway() const {
+  return std::ranges::any_of(gateways_, std::bind_front(&StatusTable::is_reachable, &statuses_));
 }
 
 bool CatchUp::awaits_gateways(int64_t now_ms) const {
-  return std::ranges::any_of(sites_, [&](const auto& entry) {
-    return catalogue_[entry.first].is_gateway && entry.second.stage != CatchUpStage::kComplete &&
-           is_awaited(now_ms, entry.first, kMinGatewayWaitMs);
+  return std::ranges::any_of(gateways_, [&](SiteIndex gateway) {
+    const auto entry = sites_.find(gateway);
+    // A peer has all that a dead gateway has confirmed.
+    return peer_copies_.lacks_records[gateway] ||
+           (entry != sites_.end() && entry->second.stage != CatchUpStage::kComplete &&
+            is_awaited(now_ms, gateway, peer_copies_.has_order_copies[gateway] ? 0 : kMinGatewayWaitMs));
   });
 }
 

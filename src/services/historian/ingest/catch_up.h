@@ -21,11 +21,21 @@ struct LogProgress {
   bool has_changed_gaps = false;
 };
 
+// How far the other historians' records have been copied; see PeerCopier. Both vectors are by site.
+struct PeerCopies {
+  std::vector<bool> lacks_records;
+  // Of a gateway: a peer had read its log, and this historian has all that the peer had.
+  std::vector<bool> has_order_copies;
+};
+
 class CatchUp {
  public:
   // `statuses` stores each site's stage.
   CatchUp(Database& database, const Catalogue& catalogue, StatusTable& statuses)
-      : database_(database), catalogue_(catalogue), statuses_(statuses) {}
+      : database_(database),
+        catalogue_(catalogue),
+        statuses_(statuses),
+        peer_copies_{std::vector<bool>(catalogue.size()), std::vector<bool>(catalogue.size())} {}
 
   // Stores `lacking_sites` in a transaction of its own. Only the replicas can add to the logs of
   // `retired_sites`.
@@ -33,6 +43,8 @@ class CatchUp {
              std::vector<SiteIndex> retired_sites);
   // The gateways' replicas have been read, and the next transaction stores the last of their records.
   void finish_replicas() { lacks_replicas_ = false; }
+  // The next transaction stores the last of the records that `copies` counts.
+  void set_peer_copies(PeerCopies copies) { peer_copies_ = std::move(copies); }
 
   // For each record that arrives and is not stored yet.
   void record_progress(int64_t now_ms, SiteIndex site, RecordKey key);
@@ -52,13 +64,16 @@ class CatchUp {
   }
   // Unlike lacks_gateway_log, false once the gateway's own log is stored, whatever else its stage awaits.
   bool lacks_gateway_copies(SiteIndex site) const {
-    return lacks_gateway_log(site) && sites_.at(site).stage != CatchUpStage::kComplete;
+    return (catalogue_[site].is_gateway && peer_copies_.lacks_records[site]) ||
+           (lacks_gateway_log(site) && sites_.at(site).stage != CatchUpStage::kComplete &&
+            !peer_copies_.has_order_copies[site]);
   }
   // As of the last heartbeat: whether a site is lacking that is not known to be unreachable.
   bool is_catching_up() const { return is_catching_up_; }
   // Whether the site has not reached `stage`, and is not known to be unreachable or unable to upload.
   bool awaits_site(int64_t now_ms, SiteIndex site, CatchUpStage stage = CatchUpStage::kComplete) const;
-  // The same for the log of any gateway, which holds the copies of all orders.
+  bool reaches_gateway() const;
+  // As awaits_site, for the log of any gateway, which holds the copies of all orders.
   bool awaits_gateways(int64_t now_ms) const;
 
  private:
@@ -72,7 +87,9 @@ class CatchUp {
   Database& database_;
   const Catalogue& catalogue_;
   StatusTable& statuses_;
+  PeerCopies peer_copies_;
   std::map<SiteIndex, LackingSite> sites_;
+  std::vector<SiteIndex> gateways_;
   std::vector<SiteIndex> retired_sites_;  // Until the replicas have been read.
   bool lacks_replicas_ = true;
   bool is_catching_up_ = false;

@@ -73,7 +73,8 @@ bool ReceiptScheduler::has_work(int64_t now_ms) const {
 }
 
 void ReceiptScheduler::send_receipts(int64_t now_ms, const StatusTable& statuses, const HistorianKeys& keys,
-                                     GatewayLinks& links) {
+                                     GatewayLinks& links,
+                                     const std::function<bool(SiteIndex)>& is_postponed) {
   std::map<SiteIndex, Receipts> floods;
   // A relay on the site's route may discard its items and its receipts. The longest wait goes first.
   const auto oldest =
@@ -86,7 +87,7 @@ void ReceiptScheduler::send_receipts(int64_t now_ms, const StatusTable& statuses
     next_broadcast_ms_ = now_ms + kMinBroadcastSpacingMs;
   }
   for (auto& [site, request] : requests_) {
-    if (!request.is_due(now_ms)) {
+    if (!request.is_due(now_ms) || is_postponed(site)) {
       continue;
     }
     const Route route = site == broadcast_site ? Route{} : statuses.trace_route(site);

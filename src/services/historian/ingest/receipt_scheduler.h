@@ -21,9 +21,9 @@ class ReceiptScheduler {
 
   // Whether a receipt is due, or a retry will be.
   bool has_work(int64_t now_ms) const;
-  // Sends at most one flood through each gateway.
+  // Sends at most one flood through each gateway. A site waits while `is_postponed`.
   void send_receipts(int64_t now_ms, const StatusTable& statuses, const HistorianKeys& keys,
-                     GatewayLinks& links);
+                     GatewayLinks& links, const std::function<bool(SiteIndex)>& is_postponed);
 
  private:
   struct Request {

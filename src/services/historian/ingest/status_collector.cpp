@@ -4,6 +4,7 @@
 #include <array>
 #include <utility>
 
+#include "core/protocol/endpoint.h"
 #include "core/protocol/status_stamp.h"
 #include "platform/crypto/log_keys.h"
 
@@ -150,17 +151,38 @@ bool StatusCollector::needs_fast_mode(const StatusEntry& entry) const {
          (shows_storm(status->condition) || (routes_[entry.origin] && find_new_route(entry)));
 }
 
+int64_t StatusCollector::get_round_timeout_ms() const {
+  return std::min(kFirstRoundTimeoutMs << std::min(round_index_, 8U), kSlowStatusPeriodMs);
+}
+
+void StatusCollector::accept_round(uint16_t round_hash) {
+  if (std::ranges::count(peer_round_hashes_, round_hash) == 0) {
+    peer_round_hashes_.push_back(round_hash);
+  }
+  if (peer_round_hashes_.size() > 2 * kMaxHistorianCount) {
+    peer_round_hashes_.pop_front();
+  }
+  if (unknown_round_ && unknown_round_->hash == round_hash) {
+    unknown_round_.reset();
+  }
+}
+
 void StatusCollector::check_answer(SiteIndex site, std::optional<UploadProgress>& progress) {
   if (!progress) {
     // The site reports as usual, so its answers were lost, as in a relay that has crashed.
-    const int64_t timeout_ms =
-        std::min(kFirstRoundTimeoutMs << std::min(round_index_, 8U), kSlowStatusPeriodMs);
-    needs_round_ |= !have_answered_[site] && context_.now_ms >= round_ms_ + timeout_ms;
+    needs_round_ |= !have_answered_[site] && context_.now_ms >= round_ms_ + get_round_timeout_ms();
   } else if (progress->historian_boot == context_.mode.historian_boot ||
              (round_index_ > 0 &&
-              progress->historian_boot == hash_boot(options_.boot_id, round_index_ - 1))) {
+              progress->historian_boot == hash_boot(options_.boot_id, round_index_ - 1)) ||
+             std::ranges::count(peer_round_hashes_, progress->historian_boot) > 0) {
     have_answered_[site] = true;
+    unknown_round_ = unknown_round_ && unknown_round_->site == site ? std::nullopt : unknown_round_;
   } else {
+    // Statuses from before the last round arrive until its timeout.
+    if (!options_.peer_indices.empty() && progress->historian_boot != 0 && !unknown_round_ &&
+        (have_answered_[site] || context_.now_ms >= round_ms_ + get_round_timeout_ms())) {
+      unknown_round_ = {progress->historian_boot, site, context_.now_ms};
+    }
     progress->historian_boot = 0;  // The site may have logged more between that progress and this boot.
   }
 }
@@ -184,8 +206,11 @@ void StatusCollector::handle_tick(int64_t now_ms) {
     context_.mode.is_fast = is_fast ? 1 : 0;
     batch_.fast_since_ms = is_fast ? std::optional(now_ms) : std::nullopt;
   }
-  const bool starts_round = std::exchange(needs_round_, false);
+  const bool starts_round =
+      std::exchange(needs_round_, false) ||
+      (unknown_round_ && now_ms >= unknown_round_->received_ms + get_round_timeout_ms());
   if (starts_round) {
+    unknown_round_.reset();
     round_ms_ = now_ms;
     context_.mode.historian_boot = hash_boot(options_.boot_id, ++round_index_);
   }
@@ -198,6 +223,14 @@ void StatusCollector::handle_tick(int64_t now_ms) {
     } else if (is_clock_due) {
       send_poll(monitor.get_site(), std::nullopt);
     }
+  }
+}
+
+void StatusCollector::poll_gateways(int64_t now_ms) {
+  context_.now_ms = now_ms;
+  // A copy, so that these polls do not count against a gateway's liveness.
+  for (ReportMonitor monitor : monitors_) {
+    send_poll(monitor.get_site(), monitor.take_poll(context_));
   }
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <optional>
 #include <span>
 #include <utility>
@@ -48,16 +49,31 @@ class StatusCollector {
   // Before the keys change.
   void remove_forged_entries() { batch_.remove_forged_entries(options_.keys); }
   void handle_tick(int64_t now_ms);
+  // A round asks every site for its progress. The first starts with the boot.
+  uint16_t get_round_hash() const { return context_.mode.historian_boot; }
+  int64_t get_round_ms() const { return round_ms_; }
+  // The gateways pass on the newest round of any historian. This is a peer's that began after this boot.
+  void accept_round(uint16_t round_hash);
+  // Asks every gateway for a report at once.
+  void poll_gateways(int64_t now_ms);
   // Replaces `batch` with what has been received since the last call.
   void take_batch(StatusBatch& batch);
 
  private:
   using RouteVersion = std::pair<uint32_t, SiteIndex>;  // A site's epoch and next hop.
 
+  // The first answer to a round that this historian cannot date, as when it is cut off from its peers.
+  struct UnknownRound {
+    uint16_t hash = 0;
+    SiteIndex site = kNoSite;
+    int64_t received_ms = 0;
+  };
+
   std::optional<RouteVersion> find_new_route(const StatusEntry& entry) const;
   bool needs_fast_mode(const StatusEntry& entry) const;
   void handle_entry(std::span<const uint8_t> bytes);
   void check_answer(SiteIndex site, std::optional<UploadProgress>& progress);
+  int64_t get_round_timeout_ms() const;
   void report_liveness(ReportMonitor& monitor);
   void send_poll(SiteIndex gateway, std::optional<Poll> poll) const;
 
@@ -67,13 +83,14 @@ class StatusCollector {
   std::optional<int64_t> fast_until_ms_;  // Empty before the first tick.
   StatusBatch batch_;
   std::vector<std::optional<RouteVersion>> routes_;  // By site.
-  // A round asks every site for its progress. The first starts with the boot.
-  std::vector<bool> have_answered_;          // By site, in any round.
-  std::vector<int64_t> detour_received_ms_;  // By site: the arrival of its last status from a detour.
+  std::vector<bool> have_answered_;                  // By site, in any round.
+  std::vector<int64_t> detour_received_ms_;          // By site: the arrival of its last status from a detour.
   int64_t round_ms_;
   int64_t clock_sent_ms_;  // The last time at which every gateway was sent the time.
   uint32_t round_index_ = 0;
   bool needs_round_ = false;
+  std::deque<uint16_t> peer_round_hashes_;  // The newest last.
+  std::optional<UnknownRound> unknown_round_;
 };
 
 }  // namespace stormmesh

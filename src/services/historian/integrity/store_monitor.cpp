@@ -44,6 +44,9 @@ std::set<StoreMonitor::AlarmId> StoreMonitor::list_due_alarms(const RecordStore&
   if (standby == StandbyState::kAbsent) {
     alarms.emplace(StoreAlarmKind::kNoStandby, kNoSite);
   }
+  if (has_silent_peer_.value_or(false)) {
+    alarms.emplace(StoreAlarmKind::kHistorianDown, kNoSite);
+  }
   if (has_unmerged_store_ || database_.get_connection().has_malformed_predecessor()) {
     alarms.emplace(StoreAlarmKind::kMissingHistory, kNoSite);
   }
@@ -66,7 +69,7 @@ std::set<StoreMonitor::AlarmId> StoreMonitor::list_due_alarms(const RecordStore&
   for (const SiteIndex gateway : replica_state_->failed_gateways) {
     alarms.emplace(StoreAlarmKind::kReplicaFailed, gateway);
   }
-  if (standby != StandbyState::kSynchronous && is_backup_needed()) {
+  if (standby != StandbyState::kSynchronous && has_silent_peer_.value_or(true) && is_backup_needed()) {
     alarms.emplace(StoreAlarmKind::kBackupNeeded, kNoSite);
   }
   if (has_hole_before_window(store)) {

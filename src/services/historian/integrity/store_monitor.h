@@ -23,6 +23,7 @@ class StoreMonitor {
 
   const KeySet& get_damaged_keys(SiteIndex site) const { return damaged_keys_[site]; }
   void set_replica_state(ReplicaState state) { replica_state_ = std::move(state); }
+  void set_peer_silent(bool is_silent) { has_silent_peer_ = is_silent; }
   // In a transaction.
   void update_alarms(int64_t now_ms, const RecordStore& store);
 
@@ -36,7 +37,8 @@ class StoreMonitor {
   Database& database_;
   size_t site_count_;
   bool has_unmerged_store_;
-  std::vector<KeySet> damaged_keys_;  // By site.
+  std::optional<bool> has_silent_peer_;  // Empty without peers.
+  std::vector<KeySet> damaged_keys_;     // By site.
   std::set<AlarmId> active_alarms_;
   int64_t next_update_ms_ = INT64_MIN;
   std::optional<ReplicaState> replica_state_;  // Empty until the first round of this boot.

@@ -48,8 +48,8 @@ struct ActuatorOrders : OrderIndex {
   // An override is sent with one version only, so it waits until the earlier orders have their outcomes. This
   // is the last one to have done so.
   uint32_t waiting_override_id = 0;
-  bool is_waiting_override_new =
-      false;  // Otherwise it is from a disk that may be old, and may have been sent.
+  // Otherwise it may have been sent, by a peer or before a boot with a disk that may be old.
+  bool is_waiting_override_new = false;
   // The overrides that this boot sends until their site has logged an outcome. One that is no longer pending
   // is sent with no time left, so that the site refuses it.
   std::set<uint32_t> sent_override_ids;

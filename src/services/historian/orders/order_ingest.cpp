@@ -291,7 +291,12 @@ void OrderQueue::restore_order(int64_t now_ms, StoredOrder order) {
     StoredOrder& known = found->second;
     if (known.is_authentic || (!order.is_authentic && !known.author.empty())) {
       const bool gains_target = is_lost_target(entry, known, order.target_id);
-      if (gains_target || (order.has_copy && !known.has_copy)) {
+      // The site has the override from a peer that took it later, when its operator had moved on.
+      const int64_t delay_ms = order.expires_at_ms - known.expires_at_ms;
+      const bool ends_later = !options_.peer_indices.empty() && !order.is_authentic &&
+                              delay_ms > kSamplePeriod.count() && delay_ms <= kMaxAcknowledgementDelayMs;
+      if (gains_target || ends_later || (order.has_copy && !known.has_copy)) {
+        known.expires_at_ms += ends_later ? delay_ms : 0;
         known.has_copy |= order.has_copy;
         known.target_id = gains_target ? order.target_id : known.target_id;
         save_order(known);

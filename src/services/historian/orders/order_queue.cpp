@@ -198,7 +198,8 @@ std::optional<StoredOrder> OrderQueue::submit(int64_t now_ms, const OrderRequest
   if (request.action == OrderAction::kOverride) {
     withdraw_override(actuator);
     entry.waiting_override_id = orders.back().id;
-    entry.is_waiting_override_new = true;
+    // A peer may take the same order and send it.
+    entry.is_waiting_override_new = options_.peer_indices.empty();
   }
   for (const StoredOrder& order : orders) {
     add_new_order(order, given_ms);

@@ -23,6 +23,7 @@ GatewayReplica::GatewayReplica(SiteIndex gateway, const HistorianOptions& option
     : gateway_(gateway),
       options_(options),
       keys_(keys),
+      first_block_index_(kReplicaStride * static_cast<uint32_t>(options.historian_index)),
       session_(static_cast<uint32_t>(derive_seed(options.boot_id, gateway))) {
   start_session();
 }
@@ -89,7 +90,7 @@ std::optional<ReplicaContent> GatewayReplica::repair_block(uint32_t index, std::
 
 void GatewayReplica::handle_reply(std::span<const uint8_t> reply) {
   const auto header = WireReader(reply).read<ReplicaHeader>();
-  const uint32_t index = header.block_index;
+  const uint32_t index = header.block_index - first_block_index_;
   const uint32_t epoch = header.epoch;
   const auto request = requests_.find(index);
   if (header.session != session_ || request == requests_.end() ||
@@ -160,7 +161,8 @@ void GatewayReplica::send_requests(int64_t now_ms) {
     request.due_ms = now_ms + std::clamp((now_ms - *request.first_sent_ms) / 4, kMinRetryMs, kMaxRetryMs);
     std::array<uint8_t, kMaxReplicaMessageSize> message;
     WireWriter writer(message);
-    writer.write(ReplicaHeader{.session = session_, .epoch = epoch_.value_or(0), .block_index = index});
+    writer.write(ReplicaHeader{
+        .session = session_, .epoch = epoch_.value_or(0), .block_index = first_block_index_ + index});
     if (request.block) {
       writer.write(*request.block);
     }

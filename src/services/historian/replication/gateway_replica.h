@@ -78,6 +78,7 @@ class GatewayReplica {
   SiteIndex gateway_;
   const HistorianOptions& options_;
   SiteKeyRing keys_;
+  uint32_t first_block_index_;  // On the gateway. Every other index counts from there.
   uint32_t session_;
   std::optional<uint32_t> epoch_;
   bool is_reading_ = true;

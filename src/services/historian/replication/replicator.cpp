@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "core/protocol/planted_bug.h"
+#include "services/historian/replication/item_block.h"
 #include "services/historian/store/archive.h"
 
 namespace stormmesh {
@@ -29,19 +30,6 @@ constexpr int64_t kReadTimeoutMs = 60'000;
 // runs has had two requests by then.
 constexpr int64_t kNewDeploymentTimeoutMs = 20'000;
 
-// Returns an empty item at the end of a block.
-std::span<const uint8_t> read_item(WireReader& block) { return block.read_bytes(block.read<uint8_t>()); }
-
-// Returns false if `block` is full.
-bool append_item(WireWriter& block, std::span<const uint8_t> item) {
-  if (item.size() >= block.get_free_size()) {
-    return false;
-  }
-  block.write<uint8_t>(item.size());
-  block.write_bytes(item);
-  return true;
-}
-
 // `reader` is past the header of an item with at least one record.
 KeyRange read_key_range(WireReader& reader) {
   RecordBatchReader batch(reader);
@@ -57,21 +45,6 @@ std::optional<KeyRange> find_missing_keys(const KeySet& replica_keys, const KeyS
   return site_limit == UINT64_MAX
              ? replica_keys.find_missing_keys(stored_keys)
              : replica_keys.find_missing_keys(stored_keys.select_highest_keys(site_limit));
-}
-
-// Writes one item with the first records of `keys`. Returns their keys, or nullopt if `block` is full.
-std::optional<KeyRange> write_item(int64_t now_ms, WireWriter& block, SiteIndex site, KeyRange keys,
-                                   Archive& archive) {
-  ItemBuffer buffer;
-  RecordBatchWriter batch(site, buffer);
-  RecordKey last_key = keys.first;
-  batch.add_record(archive.read_record(now_ms, site, last_key));
-  while (last_key < keys.last &&
-         batch.add_record(archive.read_record(now_ms, site, get_next_key(last_key)))) {
-    last_key = get_next_key(last_key);
-  }
-  return append_item(block, batch.finish(false)) ? std::optional(KeyRange{keys.first, last_key})
-                                                 : std::nullopt;
 }
 
 }  // namespace
@@ -387,7 +360,7 @@ void Replicator::read_blocks(Replica& replica, const ArchiveGetter& get_archive,
                              const GatewayLinks::ItemHandler& restore_item) {
   for (const auto& [index, content, is_intact] : replica.blocks.take_read_blocks()) {
     WireReader block(content);
-    for (auto item = read_item(block); !item.empty(); item = read_item(block)) {
+    for (auto item = read_block_item(block); !item.empty(); item = read_block_item(block)) {
       WireReader reader(item);
       const auto [type, is_urgent, site] = read_item_header(reader);
       if (site >= catalogue_.size()) {
@@ -435,7 +408,7 @@ void Replicator::write_reservations(Replica& replica) {
     ReplicaContent content{};
     WireWriter block(content);
     for (ItemBuffer buffer;
-         !sites.empty() && append_item(block, encode_absence(*sites.begin(), {}, buffer));) {
+         !sites.empty() && append_block_item(block, encode_absence(*sites.begin(), {}, buffer));) {
       replica.unsynced_reservations.insert(sites.extract(sites.begin()));
     }
     replica.blocks.append_block(content);
@@ -476,7 +449,8 @@ void Replicator::write_blocks(int64_t now_ms, Replica& replica, const ArchiveGet
           replica.inventory.get_keys(site), archive.get_stored_keys(site), replica.site_limit);
       if (!missing) {
         replica.pending_sites.erase(replica.pending_sites.begin());
-      } else if (const std::optional<KeyRange> written = write_item(now_ms, block, site, *missing, archive)) {
+      } else if (const std::optional<KeyRange> written = append_block_records(
+                     block, site, *missing, std::bind_front(&Archive::read_record, &archive, now_ms, site))) {
         replica.inventory.add_keys(replica.blocks.get_write_index(), site, *written);
       } else {
         break;

@@ -15,8 +15,9 @@ STORMMESH_FIELDS(HistorianConfig, format_version, store, previous_store, copy_ke
                  revocations)
 
 std::string find_config_error(const HistorianConfig& config) {
-  if (config.program.id != kHistorianId) {
-    return fmt::format("program.id is {}; expected {}", config.program.id, kHistorianId);
+  if (!find_historian_index(config.program.id)) {
+    return fmt::format("program.id is {}; expected {}, {} or {}", config.program.id, get_historian_id(0),
+                       get_historian_id(1), get_historian_id(2));
   }
   return config.sites.empty() || config.sites.size() > kNoSite
              ? fmt::format("sites has {} entries; expected 1 to {}", config.sites.size(), kNoSite)
@@ -71,7 +72,9 @@ std::string HistorianConfig::find_successor_error(const HistorianConfig& next,
 
 ServerSettings HistorianConfig::make_settings(const std::filesystem::path& directory) const {
   ServerSettings settings{.store = parse_store_location(store, directory),
-                          .keys = {.copy_key = copy_key, .deployment_id = program.deployment_id}};
+                          .keys = {.copy_key = copy_key, .deployment_id = program.deployment_id},
+                          .historian_index = find_historian_index(program.id).value_or(0),
+                          .peer_indices = list_historian_indices(links)};
   for (const HistorianSite& site : sites) {
     if (site.is_shadow) {
       settings.shadow_sites.push_back(settings.catalogue.size());

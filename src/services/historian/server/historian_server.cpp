@@ -36,6 +36,8 @@ void HistorianServer::open_store(int64_t now_ms) {
   last_advance_ms_ = now_ms - 1;
   HistorianOptions options = make_options_();
   options.keys = settings_.keys;
+  options.historian_index = settings_.historian_index;
+  options.peer_indices = settings_.peer_indices;
   options.boot_ms = now_ms;
   options.resumed_heartbeat_ms = std::exchange(resumed_heartbeat_ms_, std::nullopt);
   options.clock_step_ms = clock_step_ms_;
@@ -97,7 +99,8 @@ void HistorianServer::close_store(int64_t now_ms) {
 void HistorianServer::suspend_store(int64_t now_ms) {
   use_store([&](Historian& historian) {
     historian.commit(now_ms);
-    resumed_heartbeat_ms_ = historian.get_heartbeat_ms();
+    resumed_heartbeat_ms_ =
+        historian.needs_restart() ? std::nullopt : std::optional(historian.get_heartbeat_ms());
   });
   close_store(now_ms);
 }
@@ -108,7 +111,8 @@ void HistorianServer::step_clock(int64_t old_ms, int64_t new_ms) {
 }
 
 void HistorianServer::change_settings(int64_t now_ms, ServerSettings settings) {
-  if (settings.store != settings_.store || settings.catalogue != settings_.catalogue) {
+  if (settings.store != settings_.store || settings.catalogue != settings_.catalogue ||
+      settings.peer_indices != settings_.peer_indices) {
     suspend_store(now_ms);
   }
   const StoreLocation old_store = std::exchange(settings_, std::move(settings)).store;
@@ -130,6 +134,9 @@ void HistorianServer::advance(int64_t now_ms) {
   }
   if (historian_ && !previous_stores_.empty() && now_ms >= next_retry_ms_) {
     probe_previous_stores(now_ms);
+  }
+  if (historian_ && historian_->needs_restart()) {
+    close_store(now_ms);
   }
   open_store(now_ms);
   const int64_t previous_ms = std::exchange(last_advance_ms_, now_ms);
@@ -174,6 +181,9 @@ std::vector<uint8_t> HistorianServer::handle_message(int64_t now_ms, EndpointId 
         }
         reply = encode_message(*message);
       }
+    } else if (const std::optional<size_t> index = find_historian_index(peer);
+               index && channel == Channel::kPeers) {
+      historian.handle_peer_message(now_ms, *index, payload);
     } else if (peer == kOperatorId) {
       if (const std::optional<OrderSubmission> submission = decode_message<OrderSubmission>(payload)) {
         reply = encode_message(answer_submission(now_ms, *submission, historian));

@@ -22,6 +22,8 @@ struct ServerSettings {
   Catalogue catalogue;
   HistorianKeys keys;
   std::vector<SiteIndex> shadow_sites;  // They write nothing to their PLCs, so they can obey no order.
+  size_t historian_index = 0;
+  std::vector<size_t> peer_indices;  // Of the deployment's other historians.
 };
 
 // One sync serves everything that arrived in a period.
@@ -34,7 +36,7 @@ struct CommitSchedule {
 // Every `now_ms` is on the I/O clock.
 class HistorianServer {
  public:
-  // For each opening of the store. The server adds `keys`, `boot_ms` and `clock_step_ms`.
+  // For each opening of the store. The server adds the times and what ServerSettings holds.
   using OptionsFactory = std::function<HistorianOptions()>;
   // Called from a catch block once the store is closed. Unless it throws, advance() opens the store again.
   using FailureHandler = std::function<void(const std::runtime_error& error)>;

@@ -163,6 +163,9 @@ class HistorianService {
                              .send_to_gateway = [this](SiteIndex gateway, std::span<const uint8_t> message) {
                                program_.get_port().send(gateway, Channel::kBackhaul, message);
                              }};
+    options.send_to_peer = [this](size_t historian_index, std::span<const uint8_t> message) {
+      program_.get_port().send(get_historian_id(historian_index), Channel::kPeers, message);
+    };
     options.read_clock_ms = [this] { return devices_->read_ms(); };
     options.clock_origin = devices_->get_clock_origin();
     devices_->adjust_options(options);

@@ -8,8 +8,8 @@
 namespace stormmesh {
 namespace {
 
-constexpr std::array<std::string_view, 5> kNames{"no_standby", "backup_needed", "replica_failed",
-                                                 "damaged_records", "missing_history"};
+constexpr std::array<std::string_view, 6> kNames{"no_standby",      "backup_needed",   "replica_failed",
+                                                 "damaged_records", "missing_history", "historian_down"};
 
 }  // namespace
 

@@ -20,6 +20,7 @@ enum class StoreAlarmKind : uint8_t {
   kDamagedRecords,  // Rows of the site failed their checksums, and no copy has replaced them yet.
   kMissingHistory,  // The store lacks a part of a site's log, as after the loss of its disk. It has no
                     // site.
+  kHistorianDown,   // Another historian of the deployment does not answer. It has no site.
 };
 
 std::string_view get_store_alarm_name(StoreAlarmKind kind);

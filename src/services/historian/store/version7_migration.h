@@ -55,6 +55,7 @@ CREATE TABLE clock_steps(site_id BIGINT, epoch BIGINT, previous_epoch BIGINT, st
                          PRIMARY KEY(site_id, epoch));
 ALTER TABLE heartbeat ADD COLUMN clock_digest BIGINT NOT NULL DEFAULT 0;
 ALTER TABLE heartbeat ADD COLUMN clock_offset_ms BIGINT NOT NULL DEFAULT 0;
+ALTER TABLE heartbeat ADD COLUMN peer_levels_ms BIGINT NOT NULL DEFAULT 0;
 ALTER TABLE orders RENAME COLUMN logged_key TO start_key;
 CREATE TABLE order_outcomes(order_id BIGINT, site_id INTEGER, asset_id INTEGER, outcome INTEGER, cause_id BIGINT,
                             record_key BIGINT, time_ms BIGINT, checksum INTEGER,

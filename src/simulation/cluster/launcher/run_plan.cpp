@@ -102,7 +102,7 @@ void write_program_configs(const RunPlan& plan, uint64_t run_id, std::span<const
       plan_new_sites(plan.city, plan.commissioning, settings, plan.options.hosts_path, record);
   const KeyIssuer issuer({plan.secret, run_id}, record);
   if (plan.has_historian()) {
-    HistorianConfig config = plan_historian(record, settings.historian, configs, configs);
+    HistorianConfig config = plan_historian(record, settings, 0, configs, configs);
     issuer.issue_keys(config);
     write_config(plan.paths.get_historian_config(), config);
   }

@@ -1,0 +1,118 @@
+// P2: copies from the other historians the records that this one lacks. At each tick it compares a digest of
+// every site's keys with each peer's, and asks for the missing ranges of the sites that differ. So an
+// outage, a damaged row and an empty disk are all repaired in the same way.
+//
+// No acknowledgement waits for a peer: a commit needs only this store and its replicas on the gateways.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "services/historian/historian.h"
+#include "services/historian/ingest/catch_up.h"
+#include "services/historian/replication/peer_messages.h"
+#include "services/historian/replication/peer_rows.h"
+
+namespace stormmesh {
+
+class Archive;
+
+class PeerCopier {
+ public:
+  struct Hooks {
+    std::function<Archive&()> get_archive;  // Blocks until the writer thread has finished its commit.
+    std::function<void(int64_t now_ms, std::span<const uint8_t> item)> add_item;  // To the next commit.
+    // For a peer's status round that began after this boot.
+    std::function<void(uint16_t round_hash)> accept_round;
+  };
+
+  PeerCopier(const Catalogue& catalogue, const HistorianOptions& options, Hooks hooks);
+
+  // Starts a comparison with each peer, and repeats the requests that have no answer.
+  void handle_tick(int64_t now_ms);
+  // These ignore an answer that is not awaited.
+  void handle_answer(int64_t now_ms, size_t historian_index, const SummaryAnswer& answer);
+  void handle_answer(int64_t now_ms, size_t historian_index, const RecordAnswer& answer);
+  void handle_answer(int64_t now_ms, size_t historian_index, const RowAnswer& answer);
+
+  // Call just before the transaction that stores the items added so far, and just after it.
+  void begin_commit();
+  void finish_commit(int64_t now_ms);
+
+  // As of the last begin_commit.
+  PeerCopies list_copies() const;
+  // Whether a peer is about to supply records of `site`, which the radio then need not carry.
+  bool is_peer_ahead(SiteIndex site, RecordKey last_key) const;
+  bool has_work() const { return !copies_.empty() || rows_.has_rows(); }
+  bool has_silent_peer() const;
+  // Whether a peer with a lower index answers.
+  bool has_preceding_peer() const;
+  // The highest that a peer has named, or 0. Empty while one that may answer has yet to name it.
+  std::optional<uint32_t> find_last_epoch(SiteIndex site) const;
+
+ private:
+  // What one comparison found of one site.
+  struct Comparison {
+    SiteSummary summary;
+    uint32_t boot_id = 0;  // The peer's.
+  };
+
+  struct PeerSite {
+    std::optional<Comparison> latest;
+    std::optional<Comparison> copied;  // The last one whose records are all stored here.
+    bool is_queued = false;
+  };
+
+  struct Peer {
+    size_t index = 0;
+    std::vector<PeerSite> sites;
+    std::optional<uint32_t> boot_id;
+    int unanswered_tick_count = 0;
+    SummaryRequest summary_request;  // The last one.
+    bool is_comparing = false;
+    int64_t request_ms = 0;
+    RowRequest row_request;  // The last one.
+    bool is_row_request_due = false;
+    int64_t row_request_ms = INT64_MIN;
+
+    bool is_silent() const;
+  };
+
+  // Of one site, from one peer at a time.
+  struct Copy {
+    enum class State : uint8_t { kDue, kRequested, kReceived, kCommitting };
+
+    Peer* peer = nullptr;
+    Comparison comparison;
+    RecordKey last_key;  // Everything up to it has been received.
+    PeerRequestId request_id;
+    int64_t request_ms = 0;
+    State state = State::kDue;
+
+    bool is_open() const { return state <= State::kRequested; }
+  };
+
+  Peer* find_peer(size_t historian_index);
+  PeerRequestId make_request_id() { return {options_.boot_id, ++request_count_}; }
+  void send_message(const Peer& peer, const PeerMessage& message) const;
+  void request_summary(int64_t now_ms, Peer& peer, uint32_t first_site);
+  void send_due_requests(int64_t now_ms);
+
+  const Catalogue& catalogue_;
+  const HistorianOptions& options_;
+  Hooks hooks_;
+  std::vector<Peer> peers_;
+  std::deque<std::pair<Peer*, SiteIndex>> queue_;  // The sites that differ and await their turn.
+  std::map<SiteIndex, Copy> copies_;
+  PeerRowCopier rows_;
+  uint32_t request_count_ = 0;
+  size_t record_request_count_ = 0;  // Since the last commit, as is `row_request_count_`.
+  size_t row_request_count_ = 0;
+};
+
+}  // namespace stormmesh

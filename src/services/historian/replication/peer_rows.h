@@ -1,0 +1,53 @@
+// Copies between historians the rows that no log holds: levels, operators' alarm actions, measured clock
+// steps and the marks of unverified rows. Each table is read in the order of its key, behind a cursor.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "services/historian/replication/peer_messages.h"
+#include "services/historian/store/database.h"
+
+namespace stormmesh {
+
+// Leaves out damaged rows. Empty for a malformed request.
+std::optional<RowAnswer> answer_row_request(Database& database, const RowRequest& request);
+
+class PeerRowCopier {
+ public:
+  // Starts again at the first table of a peer that has booted, whose rows may have other keys now.
+  void restart_peer(size_t peer_index) { cursors_.erase(peer_index); }
+  // Returns to the first table, so that a new alarm action does not wait for years of levels.
+  void restart_pass(size_t peer_index);
+  // The next request of a pass over the tables, without its id. `now_ms` is on the deployment's clock.
+  RowRequest make_request(int64_t now_ms, size_t peer_index, Database& database);
+  // For the answer to the last `request`. Returns whether the pass continues.
+  bool handle_answer(size_t peer_index, const RowRequest& request, const RowAnswer& answer);
+
+  bool has_rows() const { return !batches_.empty(); }
+  // Stores the rows that have arrived and that `database` lacks, in a transaction of its own.
+  void store_rows(Database& database, size_t peer_count);
+
+ private:
+  struct Position {
+    uint8_t table_index = 0;
+    std::vector<std::vector<int64_t>> last_keys;  // By table.
+  };
+
+  struct Batch {
+    uint8_t table_index = 0;
+    std::vector<uint8_t> rows;
+  };
+
+  void store_alarm_action(Database& database, std::span<const SqlValue> row);
+
+  std::map<size_t, Position> cursors_;  // By peer.
+  std::vector<Batch> batches_;
+  std::set<std::vector<uint8_t>> known_actions_;  // The stored ones up to `last_action_id_`, without ids.
+  int64_t last_action_id_ = 0;
+};
+
+}  // namespace stormmesh

@@ -1,0 +1,242 @@
+#include "fault_search/group_checker.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "services/historian/replication/replicated_keys.h"
+#include "services/historian/store/store_alarms.h"
+
+namespace stormmesh::test {
+namespace {
+
+constexpr int64_t kMinuteMs = 60'000;
+// After a fault a historian has this long to notice what it has missed, and to catch up.
+constexpr int64_t kRecoveryMs = 10 * kMinuteMs;
+// A commit waits for a silent gateway's replica for up to 10 minutes.
+constexpr int64_t kMaxCommitDelayMs = 15 * kMinuteMs;
+// A turn at each historian, and a repeat of a lost request for a copy.
+constexpr int64_t kMaxConfirmationMs = 4 * kMinuteMs;
+// An idle gateway takes longer to notice a silent historian, and loses nothing by that.
+constexpr uint32_t kMinItemCount = 10;
+constexpr int64_t kMaxLatchDelayMs = 10 * kMinuteMs;
+
+bool is_fault_of_historian(FaultKind kind) {
+  return kind == FaultKind::kHistorianOutage || kind == FaultKind::kHistorianDiskLoss ||
+         kind == FaultKind::kHistorianDiskRollback;
+}
+
+}  // namespace
+
+GroupChecker::GroupChecker(const City& city, const HistorianGroup& group) : city_(city), group_(group) {
+  for (size_t index = 0; index < group.get_size(); ++index) {
+    models_.emplace_back(city);
+  }
+  final_keys_[0].resize(city.sites.size());
+}
+
+void GroupChecker::record_period(const Plant& plant) {
+  for (OrderModel& model : models_) {
+    model.record_period(plant);
+  }
+}
+
+void GroupChecker::add_violation(std::string_view kind, const std::string& details) {
+  violations_.emplace(kind, details);
+}
+
+size_t GroupChecker::count_faults(int64_t start_ms, int64_t end_ms,
+                                  std::optional<size_t> historian_index) const {
+  return std::ranges::count_if(group_.get_faults(), [&](const auto& entry) {
+    const GroupFault& fault = entry.second;
+    return historian_index.value_or(fault.historian_index) == fault.historian_index &&
+           fault.get_start_ms() <= end_ms && fault.get_end_ms() >= start_ms;
+  });
+}
+
+bool GroupChecker::has_site_fault(int64_t start_ms, int64_t end_ms) const {
+  return std::ranges::any_of(city_.scenario.faults, [&](const Fault& fault) {
+    return !is_fault_of_historian(fault.kind) && convert_to_ms(fault.start_s) <= end_ms &&
+           convert_to_ms(fault.start_s + fault.duration_s) >= start_ms;
+  });
+}
+
+void GroupChecker::read_stores(int64_t now_ms) {
+  SiteKeys& final_keys = final_keys_.try_emplace(now_ms, final_keys_.rbegin()->second).first->second;
+  for (size_t index = 0; index < group_.get_size(); ++index) {
+    if (!exists(group_.get_store_path(index))) {
+      continue;
+    }
+    const HistorianReader reader(group_.get_store_path(index));
+    models_[index].check_stored_orders(now_ms, reader.read_orders());
+    const SiteKeys keys = reader.get_database().get_records().read_key_sets(city_.sites.size());
+    const std::vector last_keys = read_replicated_keys(reader.get_database(), keys.size());
+    for (size_t site = 0; site < keys.size(); ++site) {
+      for (const auto& [first, last] : keys[site].get_ranges()) {
+        if (first <= last_keys[site]) {
+          final_keys[site].insert(KeyRange{first, std::min(last, last_keys[site])});
+        }
+      }
+    }
+    if (count_faults(now_ms - kSamplePeriod.count(), now_ms, index) == 0) {
+      check_completeness(now_ms, index, reader, keys);
+      check_alarm(now_ms, index, reader);
+    }
+  }
+  check_spools(now_ms);
+}
+
+// A site that a store calls complete has every record that any store showed as final kRecoveryMs ago. Only a
+// pause or a partition, which its historian may not have noticed yet, makes that time earlier.
+void GroupChecker::check_completeness(int64_t now_ms, size_t index, const HistorianReader& reader,
+                                      const SiteKeys& keys) {
+  int64_t known_ms = now_ms - kRecoveryMs;
+  for (const auto& [fault_index, fault] : group_.get_faults()) {
+    if (fault.historian_index == index && fault.get_start_ms() <= now_ms &&
+        fault.get_end_ms() >= now_ms - kRecoveryMs && fault.outage != OutageKind::kCrash) {
+      known_ms = std::min(known_ms, fault.get_start_ms() - kRecoveryMs);
+    }
+  }
+  const auto known = final_keys_.upper_bound(known_ms);
+  const Completeness completeness = reader.read_completeness();
+  for (size_t site = 0; site < keys.size() && known != final_keys_.begin(); ++site) {
+    const std::optional<KeyRange> missing = keys[site].find_missing_keys(std::prev(known)->second[site]);
+    if (missing && !std::ranges::binary_search(completeness.lacking_sites, site)) {
+      add_violation("complete too early",
+                    fmt::format("at {} s historian {} lacks record {}.{} of site {}", now_ms / 1000, index,
+                                missing->first.epoch, missing->first.sequence, site));
+    }
+  }
+  if (completeness.is_catching_up && count_faults(now_ms - 2 * kRecoveryMs, now_ms) == 0 &&
+      !has_site_fault(now_ms - 3 * kRecoveryMs, now_ms) && std::exchange(was_catching_up_[index], true)) {
+    add_violation("no end of catching up", fmt::format("historian {} at {} s", index, now_ms / 1000));
+  }
+  was_catching_up_[index] = was_catching_up_[index] && completeness.is_catching_up;
+}
+
+void GroupChecker::check_alarm(int64_t now_ms, size_t index, const HistorianReader& reader) {
+  const int64_t since_ms = now_ms - 3 * kMinuteMs;
+  const bool has_alarm = std::ranges::count(read_store_alarms(reader.get_database()),
+                                            StoreAlarmKind::kHistorianDown, &StoreAlarm::kind) > 0;
+  const bool has_silent_peer = std::ranges::any_of(group_.get_faults(), [&](const auto& entry) {
+    return entry.second.outage != OutageKind::kNoGateways && entry.second.get_start_ms() <= since_ms &&
+           entry.second.get_end_ms() > now_ms;
+  });
+  const bool is_judged = !has_site_fault(since_ms, now_ms) && count_faults(since_ms, now_ms, index) == 0;
+  // A historian that a gateway has dropped restarts, and needs a minute to find the peer silent again.
+  missing_alarm_counts_[index] =
+      is_judged && has_silent_peer && !has_alarm ? missing_alarm_counts_[index] + 1 : 0;
+  if (missing_alarm_counts_[index] > 2 || (has_alarm && is_judged && count_faults(since_ms, now_ms) == 0)) {
+    add_violation("historian_down", fmt::format("at {} s historian {} {} the alarm", now_ms / 1000, index,
+                                                has_alarm ? "has" : "lacks"));
+  }
+}
+
+void GroupChecker::check_spools(int64_t now_ms) {
+  upload_headers_[now_ms] = group_.get_upload_headers();
+  const auto earlier = upload_headers_.find(now_ms - kMaxCommitDelayMs);
+  const int64_t since_ms = now_ms - kMaxCommitDelayMs - kRecoveryMs;
+  if (earlier == upload_headers_.end() || count_faults(since_ms, now_ms) > 1 ||
+      has_site_fault(since_ms, now_ms)) {
+    return;
+  }
+  // Only an upload shows how far a spool is freed.
+  for (const auto& [gateway, header] : earlier->second) {
+    if (const LinkHeader& latest = upload_headers_[now_ms].at(gateway);
+        latest != upload_headers_[now_ms - kMinuteMs][gateway] &&
+        latest.committed_end == header.committed_end &&
+        upload_headers_[now_ms - kMaxCommitDelayMs / 3][gateway].spool_end >
+            header.spool_end + kMinItemCount) {
+      add_violation("spool not freed", fmt::format("gateway {} at {} s", gateway, now_ms / 1000));
+    }
+  }
+}
+
+// The fault of one historian delays no order for long, and no fault loses a lockout that has been confirmed.
+void GroupChecker::check_operators() {
+  const std::vector<GroupOperators::Client>& clients = group_.get_operators().get_clients();
+  const int64_t end_ms = convert_to_ms(city_.model.options.duration_s);
+  for (auto client = clients.begin(); client != clients.end(); ++client) {
+    const int64_t start_ms = client->start_ms.value_or(end_ms);
+    if (start_ms + kMaxLatchDelayMs > end_ms) {
+      continue;
+    }
+    const std::string name = fmt::format("order {} from {} s", client->order_id, start_ms / 1000);
+    const bool has_one_fault = count_faults(start_ms - kRecoveryMs, start_ms + kMaxLatchDelayMs) <= 1 &&
+                               !has_site_fault(start_ms - 2 * kRecoveryMs, start_ms + kMaxLatchDelayMs);
+    const bool is_lockout = client->event->action == OperatorAction::kLockout;
+    if (has_one_fault &&
+        client->settled_ms.value_or(INT64_MAX) > start_ms + (is_lockout ? kMaxConfirmationMs : kRecoveryMs)) {
+      add_violation("not confirmed in time", name);
+    }
+    // The owner's next order may end it before it arrives, and a full PLC has no word for it.
+    const bool has_successor = std::any_of(std::next(client), clients.end(), [&](const auto& later) {
+      const OperatorEvent& event = *later.event;
+      return event.site == client->event->site && event.actuator_index == client->event->actuator_index &&
+             (event.owner.empty() ? event.by : event.owner) == client->event->by &&
+             (!has_one_fault || later.start_ms.value_or(INT64_MAX) <= start_ms + kMaxLatchDelayMs);
+    });
+    if (is_lockout && client->settled_ms && client->refusal.empty() && !has_successor &&
+        models_.front().get_order(client->order_id).executed_ms >
+            (has_one_fault ? start_ms + kMaxLatchDelayMs : end_ms)) {
+      add_violation("lockout not latched", name);
+    }
+  }
+}
+
+void GroupChecker::compare_stores() {
+  const auto read_log = [&](size_t index) {
+    std::vector<std::tuple<SiteIndex, Record, int64_t>> log;
+    HistorianReader(group_.get_store_path(index))
+        .get_database()
+        .scan_records({}, [&](const StoredRecord& stored) {
+          log.emplace_back(stored.site, stored.record, stored.volume_ml);
+        });
+    std::ranges::sort(log, {},
+                      [](const auto& row) { return std::pair(std::get<0>(row), std::get<1>(row).key); });
+    return log;
+  };
+  const std::vector first_log = read_log(0);
+  std::map<std::pair<SiteIndex, uint32_t>, OrderState> final_states;
+  for (size_t index = 0; index < group_.get_size(); ++index) {
+    const std::vector log = read_log(index);
+    if (const auto [first, other] = std::ranges::mismatch(first_log, log);
+        first != first_log.end() || other != log.end()) {
+      const auto& [site, record, volume_ml] = other != log.end() ? *other : *first;
+      add_violation("stores differ", fmt::format("historian {} at record {}.{} of site {}", index,
+                                                 record.key.epoch, record.key.sequence, site));
+    }
+    const std::vector orders = HistorianReader(group_.get_store_path(index)).read_orders();
+    for (const StoredOrder& order : orders) {
+      const auto is_executed = [](OrderState state) { return state == OrderState::kAcknowledged; };
+      if (order.is_final() &&
+          is_executed(final_states.try_emplace({order.site, order.id}, order.state).first->second) !=
+              is_executed(order.state)) {
+        add_violation("final states differ", fmt::format("order {} at historian {}", order.id, index));
+      }
+    }
+    for (const std::string& line : models_[index].finish_checks(orders)) {
+      add_violation("the model of orders", fmt::format("historian {}: {}", index, line));
+    }
+  }
+}
+
+std::vector<std::string> GroupChecker::finish_checks() {
+  for (size_t index = 0; index < group_.get_size(); ++index) {
+    models_[index].check_stored_orders(INT64_MAX,
+                                       HistorianReader(group_.get_store_path(index)).read_orders());
+  }
+  check_operators();
+  compare_stores();
+  std::vector<std::string> lines;
+  lines.reserve(violations_.size());
+  for (const auto& [kind, details] : violations_) {
+    lines.push_back(fmt::format("{}: {}", kind, details));
+  }
+  if (!lines.empty()) {
+    lines.back() += fmt::format(" ({})", group_.describe_faults());
+  }
+  return lines;
+}
+
+}  // namespace stormmesh::test

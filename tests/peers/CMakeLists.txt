@@ -1,0 +1,2 @@
+add_layer_test(peers stormmesh_deployment stormmesh_node)
+add_program_tests(peers)

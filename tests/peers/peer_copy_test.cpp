@@ -1,0 +1,200 @@
+// Two historians with one gateway that sends chosen records to the first.
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "common/postgres_server.h"
+#include "platform/support/random.h"
+#include "services/historian/replication/key_ranges.h"
+#include "services/historian/store/level_table.h"
+#include "store/test_stores.h"
+
+namespace stormmesh::test {
+namespace {
+
+using testing::Contains;
+using testing::Not;
+
+// The parameter is the second historian's store.
+class PeerCopyTest : public testing::TestWithParam<std::string> {
+ protected:
+  PeerCopyTest() {
+    locations[1] = GetParam() == "sqlite" ? StoreLocation(directory.get_path() / "historian-2.sqlite")
+                                          : server.emplace().get_uri();
+    start_historian(0);
+  }
+
+  void start_historian(size_t index) {
+    historians[index].emplace(
+        locations[index], catalogue,
+        HistorianOptions{.boot_id = ++boot_count,
+                         .keys = derive_historian_keys({}, catalogue.size()),
+                         .send_to_gateway = [](SiteIndex, std::span<const uint8_t>) {},
+                         .boot_ms = now_ms,
+                         .replica_block_count = 0,
+                         .historian_index = index,
+                         .peer_indices = {1 - index},
+                         .send_to_peer =
+                             [this](size_t peer_index, std::span<const uint8_t> message) {
+                               EXPECT_LE(message.size(), kMaxBackhaulSize);
+                               datagrams.emplace_back(peer_index,
+                                                      std::vector(message.begin(), message.end()));
+                             }});
+  }
+
+  void run_ticks(int count) {
+    for (int tick = 0; tick < count; ++tick) {
+      now_ms += kSamplePeriod.count();
+      for (std::optional<Historian>& historian : historians) {
+        if (historian) {
+          historian->commit(now_ms);
+          historian->handle_tick(now_ms);
+        }
+      }
+      for (; !datagrams.empty(); datagrams.pop_front()) {
+        const auto& [index, bytes] = datagrams.front();
+        if (std::optional<Historian>& historian = historians[index]; historian && !random.draw_bool(loss)) {
+          historian->handle_peer_message(now_ms, 1 - index, bytes);
+        }
+      }
+    }
+  }
+
+  // A boot and then readings, with the gateway's site.
+  void send_epoch(uint32_t epoch, uint32_t record_count, RecordKey previous_key) {
+    for (uint32_t sequence = 1; sequence <= record_count; ++sequence) {
+      const Record record = sequence == 1
+                                ? Record{{epoch, 1}, 0, RecordKind::kBoot, 0, 0, 0, pack_key(previous_key)}
+                                : Record{{epoch, sequence}, 0, RecordKind::kOverflow, 0, 0, 0, ++reading_ml};
+      gateway.send_records(historians[0].value(), 0, {&record, 1});
+    }
+  }
+
+  std::vector<std::pair<Record, int64_t>> read_log(size_t index) const {
+    std::vector<std::pair<Record, int64_t>> log;
+    for (const StoredRecord& stored : read_all_records(locations[index])) {
+      log.emplace_back(stored.record, stored.volume_ml);
+    }
+    std::ranges::sort(log, {}, [](const auto& row) { return row.first.key; });
+    return log;
+  }
+
+  TemporaryDirectory directory;
+  std::optional<PostgresServer> server;
+  Catalogue catalogue = make_store_catalogue();
+  std::array<StoreLocation, 2> locations{directory.get_path() / "historian.sqlite"};
+  std::array<std::optional<Historian>, 2> historians;
+  std::deque<std::pair<size_t, std::vector<uint8_t>>> datagrams;
+  TestGateway gateway;
+  Random random{1};
+  double loss = 0;
+  int64_t now_ms = 7'200'000;
+  int64_t reading_ml = 0;
+  uint32_t boot_count = 0;
+};
+
+STORMMESH_TEST_BOTH_STORES(PeerCopyTest);
+
+TEST_P(PeerCopyTest, AnEmptyStoreGetsEveryRecordVolumeAndGapDespiteLoss) {
+  // More epochs than one request names, and every third has lost the end of the one before.
+  for (uint32_t epoch = 1; epoch <= 100; ++epoch) {
+    send_epoch(epoch, 20, epoch == 1 ? RecordKey{} : RecordKey{epoch - 1, epoch % 3 == 0 ? 0U : 20U});
+  }
+  run_ticks(1);
+  ASSERT_GE(read_log(0).size(), 2000);
+  loss = 0.1;
+  start_historian(1);
+  run_ticks(40);
+  EXPECT_EQ(read_log(1), read_log(0));
+
+  send_epoch(101, 5, {100, 20});
+  run_ticks(20);
+  EXPECT_EQ(read_log(1).back().first.key, (RecordKey{101, 5}));
+}
+
+TEST_P(PeerCopyTest, OneCommitTakesABoundedPartOfALongHistory) {
+  send_epoch(1, 200'000, {});
+  run_ticks(1);
+  start_historian(1);
+  run_ticks(2);
+  EXPECT_GT(historians[1].value().get_last_key(0).sequence, 10'000);
+  EXPECT_LT(historians[1].value().get_last_key(0).sequence, 150'000);
+  run_ticks(4);
+  EXPECT_EQ(historians[1].value().get_last_key(0).sequence, 200'000);
+}
+
+TEST_P(PeerCopyTest, ADamagedRecordComesBackFromThePeer) {
+  send_epoch(1, 50, {});
+  start_historian(1);
+  run_ticks(3);
+  run_sql(locations[1], "UPDATE record_rows SET amount = amount + 1 WHERE amount = 20");
+  EXPECT_THROW(run_ticks(3), std::runtime_error);
+  start_historian(1);
+  run_ticks(5);
+  EXPECT_EQ(read_log(1), read_log(0));
+  EXPECT_THAT(list_store_alarms(locations[1]), Not(Contains("damaged_records")));
+}
+
+TEST_P(PeerCopyTest, LevelsAndAlarmActionsAreCopiedOnceAndTheLatestShelvingCounts) {
+  start_historian(1);
+  const auto store_action = [&](size_t index, AlarmActionKind kind, int64_t time_ms) {
+    Database database(locations[index], StoreAccess::kReadWrite);
+    store_alarm_actions(database,
+                        std::array{AlarmAction{kind, {"spill", 1, 500}, "Zoë", time_ms, INT32_MAX}});
+  };
+  store_action(0, AlarmActionKind::kAcknowledge, 1000);
+  store_action(0, AlarmActionKind::kShelve, 2000);
+  store_action(1, AlarmActionKind::kUnshelve, 3000);
+  std::vector<LevelRow> levels;
+  {
+    Database database(locations[0], StoreAccess::kReadWrite);
+    Transaction transaction(database);
+    LevelTable table(database);
+    for (int64_t index = 0; index < 500; ++index) {
+      levels.push_back({1, index * 5000, index % 2 == 0 ? std::nullopt : std::optional(index), 0, 50});
+      table.insert_row(levels.back());
+    }
+    transaction.commit();
+  }
+  run_ticks(4);
+  start_historian(0);
+  run_ticks(4);
+  for (const StoreLocation& location : locations) {
+    Database database(location, StoreAccess::kReadOnly);
+    std::vector<LevelRow> stored_levels;
+    scan_levels(database, [&](const LevelRow& row) { stored_levels.push_back(row); });
+    EXPECT_EQ(stored_levels, levels);
+    EXPECT_EQ(query_integer(database, "SELECT count(*) FROM alarm_actions"), 3);
+    std::set<std::pair<AlarmActionKind, std::string>> actions;
+    for (const AlarmAction& action : read_latest_alarm_actions(database)) {
+      actions.emplace(action.kind, action.author);
+    }
+    EXPECT_THAT(actions, testing::ElementsAre(testing::Pair(AlarmActionKind::kAcknowledge, "Zoë"),
+                                              testing::Pair(AlarmActionKind::kUnshelve, "Zoë")));
+  }
+}
+
+TEST_P(PeerCopyTest, ASilentPeerRaisesAnAlarmAndHoldsUpNoCommit) {
+  send_epoch(1, 3, {});
+  run_ticks(1);
+  EXPECT_EQ(read_log(0).size(), 3);
+  EXPECT_THAT(list_store_alarms(locations[0]), Not(Contains("historian_down")));
+  run_ticks(16);
+  EXPECT_THAT(list_store_alarms(locations[0]), Contains("historian_down"));
+  start_historian(1);
+  run_ticks(4);
+  EXPECT_THAT(list_store_alarms(locations[0]), Not(Contains("historian_down")));
+}
+
+TEST(KeyRangesTest, TheMissingRangesAreTheComplementAboveTheCursor) {
+  KeySet keys;
+  keys.insert(KeyRange{{1, 1}, {1, 4}});
+  keys.insert(KeyRange{{1, 8}, {1, 9}});
+  const std::vector ranges = list_missing_ranges(keys, {1, 5});
+  ASSERT_EQ(ranges.size(), 2);
+  EXPECT_EQ(std::pair(ranges[0].first, ranges[0].last), std::pair(RecordKey{1, 6}, RecordKey{1, 7}));
+  EXPECT_EQ(std::pair(ranges[1].first, ranges[1].last), std::pair(RecordKey{1, 10}, kMaxRecordKey));
+}
+
+}  // namespace
+}  // namespace stormmesh::test
