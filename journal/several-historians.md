@@ -40,7 +40,8 @@ Only the figures are measured. The rest is argued.
   after its own boot. When both start at once, the later one's hash can lose. It then starts a new round after 180 s, which was seen once on 240 real sites, while the other served.
 - **Epoch 1** is reserved in replicas that only their writer reads, so only the first historian grants it. A clock epoch is always safe.
 - **Two gateways, one dead.** A peer that has read a gateway's log vouches for it, once its records are copied. That is as strong as the peer's own judgement.
-- **Levels** have no sequence, so they are copied by time, behind a cursor that is stored with them and so rolls back with an old disk. Every row is offered once, and nearly all are there already.
+- **Levels** have no sequence, so they are copied by time, behind a cursor that is stored with them and so rolls back with an old disk. Nearly all are there already. At first only that cursor existed, 30 minutes behind the present. When both disks of a pilot were replaced in turn, each after the phase was `running`,
+  143 of 175 levels were lost. A second cursor, which is not stored, now follows the present, and the phase waits for the first pass.
 - **Merging and page salvage stay.** Records from a peer, a replica, a ring and a backup all enter through `Archive::store_items` as items and absences. But with one historian the levels, alarm actions and
   records since the last backup that have left the replicas exist only in the damaged file. Deleting the salvage would lose them. With a peer it is never needed.
 

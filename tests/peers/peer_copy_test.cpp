@@ -5,6 +5,7 @@
 
 #include "common/postgres_server.h"
 #include "platform/support/random.h"
+#include "services/historian/integrity/checked_tables.h"
 #include "services/historian/replication/key_ranges.h"
 #include "services/historian/store/level_table.h"
 #include "store/test_stores.h"
@@ -172,6 +173,36 @@ TEST_P(PeerCopyTest, LevelsAndAlarmActionsAreCopiedOnceAndTheLatestShelvingCount
     EXPECT_THAT(actions, testing::ElementsAre(testing::Pair(AlarmActionKind::kAcknowledge, "Zoë"),
                                               testing::Pair(AlarmActionKind::kUnshelve, "Zoë")));
   }
+}
+
+TEST_P(PeerCopyTest, AnEmptyStoreIsCatchingUpUntilItHasEveryLevelUpToThePresent) {
+  // A retired site is not awaited, so only the levels keep the historian catching up.
+  for (CatalogueSite& site : catalogue) {
+    site.is_retired = true;
+  }
+  start_historian(0);
+  // More than one commit takes, up to the present.
+  constexpr int64_t kLevelCount = 60'000;
+  {
+    Database database(locations[0], StoreAccess::kReadWrite);
+    Transaction transaction(database);
+    Statement insert(database, "INSERT INTO level_rows VALUES(1, ?, -1, 300, NULL, ?)");
+    for (int64_t index = 0; index < kLevelCount; ++index) {
+      insert.run(index * now_ms / kLevelCount, kNoChecksum);
+    }
+    transaction.commit();
+  }
+  start_historian(1);
+  Database database(locations[1], StoreAccess::kReadOnly);
+  const auto is_catching_up = [&] {
+    return query_integer(database, "SELECT is_catching_up FROM heartbeat") != 0;
+  };
+  run_ticks(1);
+  for (int tick = 0; tick < 20 && is_catching_up(); ++tick) {
+    run_ticks(1);
+  }
+  EXPECT_FALSE(is_catching_up());
+  EXPECT_EQ(query_integer(database, "SELECT count(*) FROM level_rows"), kLevelCount);
 }
 
 TEST_P(PeerCopyTest, ASilentPeerRaisesAnAlarmAndHoldsUpNoCommit) {

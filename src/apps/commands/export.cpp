@@ -7,7 +7,9 @@
 #include "analysis/report/run_city.h"
 #include "apps/commands/commands.h"
 #include "apps/commands/period_arguments.h"
+#include "operations/deployment/store_check.h"
 #include "platform/support/input_error.h"
+#include "services/historian/historian_reader.h"
 
 namespace stormmesh {
 namespace {
@@ -46,6 +48,10 @@ std::vector<std::filesystem::path> export_deployment(const ExportArguments& argu
     deployment.get_record().scenario = arguments.scenario_path;
   }
   const TimeRange period = parse_period(arguments.period, deployment.get_record().calendar);
+  if (deployment.list_historian_indices().size() > 1 &&
+      HistorianReader(load_checked_store_location(deployment)).read_completeness().is_catching_up) {
+    fmt::print(stderr, "warning: the historian is catching up, so it may lack levels that its peers have\n");
+  }
   return arguments.format == "csv" ? export_deployment_csv(deployment, period)
                                    : export_deployment_geojson(deployment, arguments.crs, period);
 }

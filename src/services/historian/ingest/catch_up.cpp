@@ -100,9 +100,10 @@ void CatchUp::update_stages(OrderQueue& orders) {
 
 void CatchUp::write_heartbeat(int64_t now_ms) {
   heartbeat_ms_ = now_ms;
-  is_catching_up_ = std::ranges::any_of(sites_, [&](const auto& entry) {
-    return peer_copies_.lacks_records[entry.first] || is_awaited(now_ms, entry.first, kMinSiteWaitMs);
-  });
+  is_catching_up_ =
+      peer_copies_.lacks_rows || std::ranges::any_of(sites_, [&](const auto& entry) {
+        return peer_copies_.lacks_records[entry.first] || is_awaited(now_ms, entry.first, kMinSiteWaitMs);
+      });
   Statement(database_, "UPDATE heartbeat SET time_ms = ?, is_catching_up = ?").run(now_ms, is_catching_up_);
 }
 

@@ -26,6 +26,7 @@ struct PeerCopies {
   std::vector<bool> lacks_records;
   // Of a gateway: a peer had read its log, and this historian has all that the peer had.
   std::vector<bool> has_order_copies;
+  bool lacks_rows = false;  // Levels or alarm actions.
 };
 
 class CatchUp {

@@ -129,6 +129,7 @@ void PeerCopier::handle_answer(int64_t now_ms, size_t historian_index, const Rec
 void PeerCopier::handle_answer(int64_t now_ms, size_t historian_index, const RowAnswer& answer) {
   if (Peer* peer = find_peer(historian_index); peer != nullptr && answer.id == peer->row_request.id) {
     peer->is_row_request_due = rows_.handle_answer(peer->index, std::exchange(peer->row_request, {}), answer);
+    peer->has_sent_rows |= !peer->is_row_request_due;
     peer->row_request_ms = INT64_MIN;
     send_due_requests(now_ms);
   }
@@ -191,6 +192,7 @@ void PeerCopier::finish_commit(int64_t now_ms) {
 PeerCopies PeerCopier::list_copies() const {
   PeerCopies copies{std::vector<bool>(catalogue_.size()), std::vector<bool>(catalogue_.size())};
   for (const Peer& peer : peers_) {
+    copies.lacks_rows |= options_.has_readers && !peer.has_sent_rows && !peer.is_silent();
     for (size_t site = 0; site < catalogue_.size(); ++site) {
       const std::optional<Comparison>& copied = peer.sites[site].copied;
       if (!copied && !peer.is_silent()) {

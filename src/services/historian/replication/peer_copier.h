@@ -79,6 +79,7 @@ class PeerCopier {
     RowRequest row_request;  // The last one.
     bool is_row_request_due = false;
     int64_t row_request_ms = INT64_MIN;
+    bool has_sent_rows = false;  // A pass over its tables has ended since this boot.
 
     bool is_silent() const;
   };

@@ -20,13 +20,16 @@ struct CopiedTable {
   bool has_checksum = true;  // In its last column.
 };
 
-// In the order of a pass, so that five years of levels hold up nothing else.
-enum TableIndex : uint8_t { kAlarmActions, kClockSteps, kUnverifiedRows, kLevels };
+// In the order of a pass, so that five years of levels hold up nothing else. The cursor of kRecentLevels
+// follows the present, and that of kLevels finds the rows that reached the peer behind it.
+enum TableIndex : uint8_t { kAlarmActions, kClockSteps, kUnverifiedRows, kRecentLevels, kLevels };
+constexpr CopiedTable kLevelTable{"level_rows", "time_ms, site_id, asset_id", 3, 6};
 constexpr auto kTables = std::to_array<CopiedTable>({
     {"alarm_actions", "action_id", 1, 9},
     {"clock_steps", "site_id, epoch", 2, 5},
     {"unverified_rows", "site_id, major_key, minor_key", 3, 4, false},
-    {"level_rows", "time_ms, site_id, asset_id", 3, 6},
+    kLevelTable,
+    kLevelTable,
 });
 // The columns of `alarm_actions` before `action_id`.
 constexpr size_t kActionContentCount = 7;
@@ -149,10 +152,12 @@ RowRequest PeerRowCopier::make_request(int64_t now_ms, size_t peer_index, Databa
       cursor.last_keys.emplace_back(table.key_column_count, -1);
     }
     cursor.last_keys[kLevels][0] = query_integer(database, "SELECT peer_levels_ms FROM heartbeat");
+    cursor.last_keys[kRecentLevels][0] = now_ms - kLevelDelayMs;
   }
+  const int64_t level_end_ms = cursor.table_index == kLevels ? now_ms - kLevelDelayMs : now_ms;
   return {.table_index = cursor.table_index,
           .last_key = cursor.last_keys[cursor.table_index],
-          .end_value = cursor.table_index == kLevels ? now_ms - kLevelDelayMs : INT64_MAX};
+          .end_value = cursor.table_index >= kRecentLevels ? level_end_ms : INT64_MAX};
 }
 
 void PeerRowCopier::restart_pass(size_t peer_index) {
