@@ -12,7 +12,7 @@ import pytest
 from login_client import (Client, add_accounts, create_certificate, format_basic_credentials, get_password,
                           run_command, start_proxy, start_watch)
 
-from conftest import PROGRAM, TIMEOUT_S, run_program, wait_until
+from conftest import HOST, PROGRAM, TIMEOUT_S, replace_text, run_program, wait_until
 
 WAIT = ("--wait-s", TIMEOUT_S / 2)
 REMOVAL_QUERY = ("SELECT removal.author, lockout.author FROM orders AS removal "
@@ -126,6 +126,29 @@ def test_a_change_reaches_the_watch_of_another_machine_through_the_historian(run
         assert alice.log_in("alice") == 401
     assert "by bob: acknowledged" in run_command("lockout", standby, "G_R2", "--by", "bob", *WAIT,
                                                  lines=("a password for two",))
+
+
+def test_accounts_work_through_the_second_historian_when_the_first_is_dead(pilot, tmp_path):
+    replace_text(pilot.path / "field.toml", r"^\[historian\]",
+                 f'[historian_2]\naddress = "{HOST}:7399"\n\n[historian]')
+    pilot.commission()
+    standby = shutil.copytree(pilot.deployment, tmp_path / "copy")
+    pilot.processes["historian-2"] = subprocess.Popen([f"{PROGRAM}-historian", "--config",
+                                                       standby / "historian-2.toml"])
+    pilot.start_everything()
+    add_accounts(pilot.deployment, alice="operator", carol="supervisor")
+    with start_watch(pilot.deployment), start_watch(standby) as url:
+        alice = Client(url)
+        wait_until(lambda: "carol" in run_command("account", "list", standby))
+        assert alice.log_in("alice") == 200
+        give_order(url, "lockout", "alice")
+        wait_until(lambda: alice.list_lockout_authors() == ["alice"])
+        pilot.kill_program("historian")
+        run_command("account", "remove", pilot.deployment, "alice")
+        wait_until(lambda: alice.send_request("/api/session")[0] == 401)
+        give_order(url, "release", "carol", "--owner", "alice")
+        carol = connect_as(url, "carol")
+        wait_until(lambda: carol.list_lockout_authors() == [])
 
 
 def test_a_lockout_needs_neither_the_accounts_file_nor_the_first_watch(running_pilot):
