@@ -83,6 +83,15 @@ TEST_F(PermitCheckerTest, RainThatReachesASiteEndsItsRest) {
   EXPECT_TRUE(allows_rest(10.5));
 }
 
+TEST_F(PermitCheckerTest, LastingLightRainEndsARest) {
+  manifest.permits.gauges[0].rain[0].mm_per_h = 2.1;
+  EXPECT_TRUE(allows_rest(10.6));
+  EXPECT_FALSE(allows_rest(10.7));
+  manifest.permits.tip_mm = 0.5;  // The mesh can rest between two tips.
+  manifest.permits.gauges[0].rain[0].mm_per_h = 3;
+  EXPECT_TRUE(allows_rest(10.9));
+}
+
 TEST_F(PermitCheckerTest, ALastingHighLevelEndsARest) {
   manifest.permits.sites[kGate].dry_depth_m = 0.5;
   EXPECT_TRUE(allows_rest(5, 1.4F, 60));

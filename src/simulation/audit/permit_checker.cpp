@@ -1,6 +1,7 @@
 #include "simulation/audit/permit_checker.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 
 #include "simulation/audit/cloudburst_spans.h"
@@ -28,11 +29,12 @@ constexpr double kMaxSuddenTipMm = 0.2;
 constexpr int64_t kRecoveryMs = 3 * kOneMinuteMs;
 // A false runoff revokes for this long after its cause has ended.
 constexpr int64_t kRunoffFaultTailMs = 30 * kOneMinuteMs;
-// A gauge wakes the mesh once it has counted this much more than the leak. Any window of this length with
-// such rain keeps the mesh awake beyond its end.
+// A gauge wakes the mesh once it has counted this much more than the leak, for which lighter rain needs a
+// longer window. Each further tip keeps the mesh awake beyond the next, if they are at most this far apart.
 constexpr double kWakingRainMm = 0.3;
 constexpr double kLeakMmPerH = 1;
-constexpr int64_t kWakingWindowMs = 8 * kOneMinuteMs;
+constexpr std::array kWakingWindowsMs{8 * kOneMinuteMs, 30 * kOneMinuteMs};
+constexpr int64_t kMaxWakingTipIntervalMs = 6 * kOneMinuteMs;
 // A site that has woken waits up to this long for its inputs.
 constexpr int64_t kMaxWakingMs = 4 * kOneMinuteMs;
 // The most between two rows of a site at rest.
@@ -118,8 +120,13 @@ PermitChecker::PermitChecker(const AuditInput& input,
   }
   for (const AuditedGauge& gauge : facts_.gauges) {
     tip_spans_.push_back(find_tip_spans(gauge, facts_.tip_mm));
-    waking_spans_.push_back(find_certain_spans(
-        gauge, kLeakMmPerH + (kWakingRainMm + facts_.tip_mm) * kMsPerHour / kWakingWindowMs));
+    std::vector<WakingRain>& rains = waking_rains_.emplace_back();
+    for (const int64_t window_ms : kWakingWindowsMs) {
+      const double min_mm_per_h = std::max(
+          kLeakMmPerH + (kWakingRainMm + facts_.tip_mm) * kMsPerHour / static_cast<double>(window_ms),
+          facts_.tip_mm * kMsPerHour / kMaxWakingTipIntervalMs);
+      rains.push_back({window_ms, find_certain_spans(gauge, min_mm_per_h)});
+    }
   }
   const double error_mm_per_h = compute_tip_error_mm_per_h(facts_.tip_mm);
   const double onset_error_mm_per_h =
@@ -244,9 +251,11 @@ bool PermitChecker::has_revoking_rain(SiteIndex site, int64_t time_ms) const {
 
 bool PermitChecker::knows_waking_rain(SiteIndex site, int64_t time_ms) const {
   return !facts_.sites.empty() && std::ranges::any_of(faults_[site].paths, [&](const GaugePath& path) {
-    const int64_t start_ms =
-        time_ms - kOneMinuteMs - kMaxWakingMs - kReactionMs - compute_transport_ms(path) - kWakingWindowMs;
-    return waking_spans_[path.gauge].covers(start_ms, time_ms) && !may_lack_level(path, start_ms, time_ms);
+    return std::ranges::any_of(waking_rains_[path.gauge], [&](const WakingRain& rain) {
+      const int64_t start_ms =
+          time_ms - kOneMinuteMs - kMaxWakingMs - kReactionMs - compute_transport_ms(path) - rain.window_ms;
+      return rain.spans.covers(start_ms, time_ms) && !may_lack_level(path, start_ms, time_ms);
+    });
   });
 }
 

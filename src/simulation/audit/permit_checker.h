@@ -35,6 +35,12 @@ class PermitChecker {
     SpanSet certain;   // It does.
   };
 
+  // Rain at one gauge that keeps the mesh awake for certain, once it has lasted for `window_ms`.
+  struct WakingRain {
+    int64_t window_ms;
+    SpanSet spans;
+  };
+
   // Returns why `row.permit` is not explained, or null.
   const char* find_objection(const HandoverRow& row) const;
   bool has_revoking_rain(SiteIndex site, int64_t time_ms) const;
@@ -56,8 +62,7 @@ class PermitChecker {
   SpanSet surge_faults_;
   // By gauge: rain that has tipped it for certain.
   std::vector<SpanSet> tip_spans_;
-  // By gauge: rain that keeps the mesh awake for certain, once it has lasted long enough.
-  std::vector<SpanSet> waking_spans_;
+  std::vector<std::vector<WakingRain>> waking_rains_;  // By gauge.
   // By revoking intensity, and then by gauge.
   std::map<double, std::vector<RevokingRain>> revoking_rains_;
 };
