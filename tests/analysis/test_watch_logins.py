@@ -39,7 +39,7 @@ def confirm_as_login(page):
     """Returns the dialog's error, or an empty string once it has closed."""
     assert not page.find("[name=author]").is_displayed() and not page.find("[name=key]").is_displayed()
     page.find("dialog [type=submit]").click()
-    page.wait_until(page.find("dialog [type=submit]").is_enabled)
+    page.wait_until(lambda: not page.list_texts("dialog [type=submit]:disabled"))
     return page.read_text("dialog[open] .error")
 
 
