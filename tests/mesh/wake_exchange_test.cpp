@@ -102,6 +102,16 @@ TEST_F(WakeExchangeTest, ALastingCauseKeepsADeepSewerAwake) {
   }
 }
 
+// Its waiver outlasts the time for which a boot keeps the mesh awake, and `apply` waits for its recovery.
+TEST_F(WakeExchangeTest, AnOverflowInADeepSewerRecoversFromARebootBeforeItRests) {
+  tree.emplace(make_two_branches(45, 100'000, SiteRole::kOverflow));
+  start_at_rest();
+  network->boot(kNearRelay);
+  network->run_for(60 * kMinuteMs);
+  EXPECT_FALSE(network->get_site(kNearRelay).mesh->get_leases().inherits_allocation);
+  EXPECT_EQ(count_resting_sites(), tree->get_size());
+}
+
 TEST_F(WakeExchangeTest, ASiteThatWasDeafWakesWhenItReceivesAgain) {
   start_at_rest();
   network->get_site(kFarGate).is_deaf = true;
