@@ -28,6 +28,7 @@ Each plan is a design that has not been built or measured. Control has its own i
 ## Control under failures
 
 1. Sites that need a permit store nothing when a level wakes the mesh under dry gauges, as in an outage of the plant. A dry permit could allow storage for a level that has lasted; see [rest](rest-in-dry-weather.md).
+   Also let a woken site that no gauge covers wait for its estimate of the runoff: in `RainPermit::update_state`, `awaits_map` then tests the flood flow. That entry has the measurement.
 2. An island without a gauge stores nothing. Run the storage trial at half the depth too, and let a site whose permit has expired keep what passes.
 3. A [standby at the inlet](islands.md#a-standby-controller-at-the-inlet), with the PLC's boot counter as its lock.
 4. Subtract the drain of tanks that are left to the model from the commissioned flows.

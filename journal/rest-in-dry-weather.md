@@ -72,8 +72,15 @@ so the field program does what the simulator does, and the simulator's test that
 | sites with a rain gauge, at every sample | 415,000 |
 | statuses and logs, and zeros | 180,000 |
 
+Against 839d36b at its defaults the second dry day has 3% of the frames and 24% of the time, or 18% of the user time; both pay 1.4 s of system time for writing the sites' disks out. The aim of a fifth is missed, and
+for a run of one day, with its commissioning, by more: 30%. The 9 million above is 839d36b with a design storm of 40 mm/h.
+
 What remains is flat. Of a dry day's profile the plant is about a third, the sweep over the sites 7%, the readings 7%, and no other function 3%. Not built, each for 4% or less: a reading every 60 s;
 idle gauge sites, whose filter would need the skipped dry samples; a single due time for each partition.
+
+## The fault search
+
+`--showers` ran 560 new seeds over eleven mixes, of which none broke a promise or left a site at rest in the final rain. One drew a rain of 99.9 mm/h, which the reader takes for a flag, so the range now ends at 95.
 
 ## Tests that it moved
 

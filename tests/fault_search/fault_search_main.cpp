@@ -20,6 +20,7 @@
 #include "fault_search/plc_program_mix.h"
 #include "fault_search/rain_gauge_mix.h"
 #include "fault_search/recovery.h"
+#include "fault_search/showers.h"
 #include "platform/support/file.h"
 #include "platform/support/process_jobs.h"
 #include "platform/support/text_file.h"
@@ -38,6 +39,7 @@ struct SearchOptions {
   std::string family = "mixed";
   bool runs_storage_trial = false;
   bool has_gauge_offsets = false;
+  bool has_showers = false;
   bool has_several_historians = false;
   std::filesystem::path output_directory;
   std::string expected_failure;  // A part of the report, when looking for a planted bug.
@@ -191,6 +193,9 @@ SeedResult run_seed(uint64_t seed, const SearchOptions& options) {
     if (!options.runs_storage_trial) {
       texts = disable_storage_trial(texts);
     }
+    if (options.has_showers) {
+      texts = replace_storm_by_showers(texts, seed);
+    }
     if (options.has_gauge_offsets) {
       texts.scenario_toml.insert(0, "sensors.offset_m = [-0.05, 0.05]\n");
     }
@@ -201,6 +206,12 @@ SeedResult run_seed(uint64_t seed, const SearchOptions& options) {
     result = options.has_several_historians
                  ? run_group_scenario(city, seed, directory / "run")
                  : run_scenario(city, options.mix, directory / "run", keeps_output);
+    if (const std::vector<std::string> sites = options.has_showers
+                                                   ? list_sites_left_at_rest(city, directory / "run")
+                                                   : std::vector<std::string>();
+        !sites.empty()) {
+      result.failure += fmt::format("at rest in the rain: {}\n", fmt::join(sites, ", "));
+    }
   } catch (const std::exception& error) {
     result.failure = fmt::format("exception: {}\n", error.what());
   }
@@ -279,6 +290,7 @@ int main(int argc, char** argv) {
   app.add_option("--family", options.family, "The generator's family of cities")->capture_default_str();
   app.add_flag("--storage-trial", options.runs_storage_trial,
                "Control only the sites that pass commissioning's storage trial");
+  app.add_flag("--showers", options.has_showers, "In place of the storm, so that the mesh rests and wakes");
   app.add_flag("--gauge-offsets", options.has_gauge_offsets, "Every level gauge is off by up to 5 cm");
   app.add_flag_callback(
       "--orders", [&] { options.mix = stormmesh::test::FaultMix::kOrders; },
