@@ -39,6 +39,7 @@ The dry range can be 80% of a reach, so a site that holds water within it needs 
 **Without gauges** a woken site took over before its estimate of the runoff had settled, which is its only warning of a cloudburst. Under unrestricted storage, 16 towns then added 1,006 m3 of flooding, against 933 when never at rest.
 If every site with a flood flow and no rain map waits its 4 minutes, they add 250, and the saving in a moderate storm goes from 78.1% to 79.8%, which is within the scatter.
 That wait is shipped only for sites that rain can revoke, whose gauges have failed. For the others it moves every pinned test of unrestricted storage, which there was no time to trace.
+Under the final law the two figures are 971 and 993, so the first difference was scatter; the wait would still gain.
 
 **Before and after**, with `benchmarks/permits.py` on new cities, against ba184792:
 
@@ -80,7 +81,7 @@ idle gauge sites, whose filter would need the skipped dry samples; a single due 
 
 ## The fault search
 
-`--showers` ran 560 new seeds over eleven mixes, of which none broke a promise or left a site at rest in the final rain. One drew a rain of 99.9 mm/h, which the reader takes for a flag, so the range now ends at 95.
+`--showers` ran 770 new seeds over eleven mixes, 150 of them under the final law, of which none broke a promise or left a site at rest in the final rain. Eight did not load: seven for rain rows with gaps, and one for 99.9 mm/h, which the reader takes for a flag. Both are fixed in the generator.
 
 ## Tests that it moved
 
