@@ -1,6 +1,6 @@
 """Stand-ins for the PLCs of field.toml: plc_program.py with modelled gates and pumps, on pymodbus.
 
-Usage: python3 plcs.py field.toml
+Usage: python3 plcs.py field.toml [SPEED], where SPEED is that of `stormmesh commission`
 
 Input registers: 0 level (mm); 1 + 2i position (per mille) and 2 + 2i downstream level (mm) of actuator i;
 20 overflow total (litres); 30 a rain gauge's tips, which stay 0. The control block starts at holding register
@@ -110,16 +110,16 @@ def create_server(plc: Plc, address: str) -> ModbusTcpServer:
     return ModbusTcpServer(ModbusServerContext(plc), address=(host, int(port)), allow_reuse_address=True)
 
 
-async def serve_sites(settings_path: str) -> None:
+async def serve_sites(settings_path: str, speed: float) -> None:
     with open(settings_path, "rb") as file:
         sites = tomllib.load(file)["sites"]
     servers = []
     for name, site in sites.items():
-        plc = Plc([Gate() for _ in site["modbus"].get("actuators", {})])
+        plc = Plc([Gate() for _ in site["modbus"].get("actuators", {})], speed)
         plc.program.test_stamp = compute_test_stamp(name, len(plc.actuators))
         servers.append(create_server(plc, site["modbus"]["tcp"]))
     await asyncio.gather(*(server.serve_forever() for server in servers))
 
 
 if __name__ == "__main__":
-    asyncio.run(serve_sites(sys.argv[1]))
+    asyncio.run(serve_sites(sys.argv[1], float(sys.argv[2]) if len(sys.argv) > 2 else 1))

@@ -17,7 +17,7 @@ from typing import Any
 import paho.mqtt.client as mqtt  # type: ignore[import]
 
 ROOT = Path(__file__).resolve().parents[2]
-GROUP_ID, NODE_ID, PASSWORD = "Lindmere", "stormmesh", "correct horse"
+GROUP_ID, NODE_ID, PASSWORD = "Pilot", "stormmesh", "correct horse"
 GOOD, BAD, STALE = 192, 0, 500
 # Only a hung test reaches it.
 TIMEOUT_S = 600

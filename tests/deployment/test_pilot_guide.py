@@ -1,15 +1,28 @@
-"""Types docs/pilot.md into one shell, with the Debian package unpacked in place of /usr. In real time."""
+"""Types docs/pilot.md into one shell, with the Debian package unpacked in place of /usr."""
 
+import contextlib
+import json
 import os
 import re
 import signal
 import sqlite3
 import subprocess
+import sys
 import time
-from contextlib import closing
 from pathlib import Path
+from types import SimpleNamespace
 
-from conftest import GATE_SITES, HOST, PROGRAM, ROOT, replace_text, wait_until
+from conftest import GATE_SITES, HOST, PROGRAM, ROOT, wait_until
+from sparkplug_host import Host, create_certificate
+
+sys.path.append(str(ROOT / "tests/analysis"))
+from browser import Page, reserve_port, start_chromium  # noqa: E402
+
+# A reader repeats the block with this text until the output has these.
+EXPECTED_OUTPUTS = {"--check": ["G_R2: position 1.000"],
+                    "sqlite3": [f"{site}|G_{site}|" for site in GATE_SITES],
+                    "mosquitto_sub": ["spBv1.0/Pilot/DDATA/stormmesh/R2"],
+                    "cat pages.log": ["firing, high: spill at R2, outfall CSO_R2"]}
 
 
 def unpack_package(directory):
@@ -19,6 +32,11 @@ def unpack_package(directory):
     assert b"libc6" in subprocess.check_output(["dpkg-deb", "--field", package, "Depends"])
     subprocess.run(["dpkg-deb", "--extract", package, directory], check=True)
     return directory / "usr"
+
+
+def replace_addresses(text, watch_port):
+    """Moves every server to this process's address, but for `watch`: the browser reaches only 127.0.0.1."""
+    return re.sub(r"\b8080\b", str(watch_port), re.sub(r"127\.0\.0\.1(?!:8080)", HOST, text))
 
 
 def type_block(shell, block):
@@ -33,44 +51,72 @@ def type_block(shell, block):
     return None if "COMMAND_FAILED" in output else output
 
 
-def test_ten_sites_go_from_a_model_to_shadow_mode_to_control(tmp_path):
-    prefix = unpack_package(tmp_path)
-    for unit in ("stormmesh-controller@.service", "stormmesh-historian.service"):
-        assert (prefix / "lib/systemd/system" / unit).is_file()
-    replace_text(prefix / "share/stormmesh/examples/pilot/field.toml", r"127\.0\.0\.1", HOST)
-    blocks = re.findall(r"```sh\n(.*?)```", (ROOT / "docs/pilot.md").read_text(), re.DOTALL)
-    shell = subprocess.Popen(["bash"], stdin=subprocess.PIPE, stdout=subprocess.PIPE,
-                             stderr=subprocess.STDOUT, text=True, cwd=tmp_path, start_new_session=True,
-                             env=os.environ | {"PATH": f"{prefix}/bin:{os.environ['PATH']}"})
-
-    def repeat_block(block, expected_texts):
-        """As a reader does who finds that something has not arrived yet."""
+def follow_block(shell, block):
+    for text, expected_texts in EXPECTED_OUTPUTS.items():
         def has_expected_output():
             time.sleep(1)
             output = type_block(shell, block) or ""
-            return all(text in output for text in expected_texts)
-        wait_until(has_expected_output)
+            return all(expected_text in output for expected_text in expected_texts)
+        if text in block:
+            wait_until(has_expected_output)
+            return ""
+    output = type_block(shell, block)
+    assert output is not None, block
+    return output
 
-    try:
+
+def check_scada_volumes(directory, spills_ml):
+    create_certificate(directory / "client.pem", HOST)
+    with contextlib.closing(Host(SimpleNamespace(directory=directory, address=HOST, port=8883))) as host:
+        host.send_command("Node Control/Rebirth", True)
+        host.wait_until(lambda: host.metrics)
+        for outfall, spill_ml in spills_ml.items():
+            # The meters count litres.
+            assert abs(host.get_reading("", f"Outfalls/{outfall}/Volume")[0] - spill_ml / 1e6) <= 0.001
+
+
+def check_pages(directory, watch_port):
+    with start_chromium() as driver:
+        page = Page(driver)
+        page.open(f"http://127.0.0.1:{watch_port}/")
+        page.fill_field("[name=name]", "alice")
+        page.fill_field("[name=password]", "a password for alice\n")
+        page.wait_for_text("#session", "alice")
+        page.wait_for_text("#spills", "CSO_R2")
+        page.open((directory / "deployment/report.html").as_uri())
+        assert "CSO_R2" in page.read_text("main")
+
+
+def test_ten_sites_go_from_shadow_mode_through_a_storm_to_a_utilitys_systems(tmp_path):
+    prefix, directory = unpack_package(tmp_path), tmp_path / "pilot"
+    for unit in ("controller@", "historian", "scada", "watch"):
+        assert (prefix / f"lib/systemd/system/stormmesh-{unit}.service").is_file()
+    shell = subprocess.Popen(["bash"], stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                             stderr=subprocess.STDOUT, text=True, cwd=tmp_path, start_new_session=True,
+                             env=os.environ | {"PATH": f"{prefix}/bin:{os.environ['PATH']}"})
+    with contextlib.ExitStack() as stack:
+        stack.callback(shell.wait)
+        stack.callback(os.killpg, shell.pid, signal.SIGKILL)
+        watch_port = stack.enter_context(reserve_port())
+        for pattern in ("examples/pilot/*.*", "prometheus/*"):
+            for path in (prefix / "share/stormmesh").glob(pattern):
+                path.write_text(replace_addresses(path.read_text(), watch_port))
+        guide = replace_addresses((prefix / "share/doc/stormmesh/docs/pilot.md").read_text(), watch_port)
+        *blocks, last_block = re.findall(r"```sh\n(.*?)```", guide.replace("/usr/share/", f"{prefix}/share/"),
+                                         re.DOTALL)
         type_block(shell, "trap 'echo COMMAND_FAILED' ERR")
-        transcript = ""
-        for block in blocks:
-            if "--check" in block:
-                repeat_block(block, ["G_R2: position 1.000"])
-            elif block.startswith("sqlite3"):
-                repeat_block(block, [f"{site}|G_{site}|" for site in GATE_SITES])
-            else:
-                output = type_block(shell, block.replace("/usr/share/", f"{prefix}/share/"))
-                assert output is not None, block
-                transcript += output
-    finally:
-        os.killpg(shell.pid, signal.SIGKILL)
-        shell.wait()
-    with closing(sqlite3.connect(tmp_path / "pilot/deployment/historian.sqlite")) as database:
-        settings = database.execute(
-            "SELECT DISTINCT kind, value FROM records WHERE kind IN ('shadow', 'command') ORDER BY kind")
-        assert settings.fetchall() == [("command", 1), ("shadow", 1)]
+        transcript = "".join(follow_block(shell, block) for block in blocks)
+        water = json.loads((directory / "storm/summary.json").read_text())["water"]
+        check_scada_volumes(directory, {name: spill_ml for name, spill_ml in water["outfalls_ml"].items()
+                                        if name.startswith("CSO")})
+        check_pages(directory, watch_port)
+        follow_block(shell, last_block)
+
+    with contextlib.closing(sqlite3.connect(directory / "deployment/historian.sqlite")) as database:
+        dry_settings = database.execute(
+            "SELECT DISTINCT kind, value FROM records WHERE kind IN ('shadow', 'command') AND time_ms < ? "
+            "ORDER BY kind", [json.loads((directory / "storm/summary.json").read_text())["start_ms"]])
+        assert dry_settings.fetchall() == [("command", 1), ("shadow", 1)]
     assert transcript.count('site.mode: "shadow" -> "mesh"') == 20
-    assert len(re.findall(r"G_R2 by alice: acknowledged", transcript)) == 2
-    assert "Dashboard: http://" in (tmp_path / "pilot/watch.log").read_text()
-    assert (tmp_path / "pilot/deployment/report.html").is_file()
+    assert "lockout G_R2 by alice: acknowledged" in transcript
+    assert "release G_R2 by carol: acknowledged" in transcript
