@@ -33,7 +33,7 @@ function(reduce_compile_time)
   target_precompile_headers(stormmesh_support PRIVATE ${precompiled_headers})
   # No inner loop runs in these.
   set(setup_layers configuration controller_service deployment order_client)
-  set(analysis_layers page dashboard harm comparison report export)
+  set(analysis_layers page dashboard scada harm comparison report export)
   foreach(layer ${setup_layers} drivers link historian city radio plant commissioning baselines siting audit harness
                 equal_filling simulator cluster ${analysis_layers})
     target_precompile_headers(stormmesh_${layer} REUSE_FROM stormmesh_support)
