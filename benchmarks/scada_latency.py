@@ -84,14 +84,20 @@ def record_level_commits(store_path: Path, duration_s: float) -> dict[str, list[
     return commits
 
 
+def find_arrival_s(arrivals: list[tuple[float | None, float]], level_m: float, commit_s: float) -> float:
+    """Returns the first time from `commit_s` on at which the host had `level_m`."""
+    first_index = max(0, sum(time_s <= commit_s for _, time_s in arrivals) - 1)
+    return next((max(time_s, commit_s) for value, time_s in arrivals[first_index:] if value == level_m),
+                math.inf)
+
+
 def measure_level_delays_s(host: Host, store_path: Path, duration_s: float) -> list[float]:
     """Returns the time from the commit of each level to the arrival of that level, or of a later one."""
-    first_index = len(host.messages)
     commits = record_level_commits(store_path, duration_s + SETTLING_S)
     end_s = time.time() - SETTLING_S
     host.wait_until(host.arrivals.empty)
     arrivals: dict[str, list[tuple[float | None, float]]] = {}
-    for message in host.messages[first_index:]:
+    for message in host.messages:
         if "Level" in message.metrics:
             # The store has no level while the sensor is suspect.
             metric = message.metrics["Level"]
@@ -99,11 +105,9 @@ def measure_level_delays_s(host: Host, store_path: Path, duration_s: float) -> l
             arrivals.setdefault(message.device, []).append((level_m, message.arrival_s))
     delays_s = []
     for site, levels in commits.items():
-        for index, (_, commit_s) in enumerate(levels):
-            times_s = [time_s for level_m, time_s in arrivals.get(site, [])
-                       if time_s > commit_s and level_m in dict(levels[index:])]
-            if commit_s < end_s:
-                delays_s.append(min(times_s, default=math.inf) - commit_s)
+        times_s = [find_arrival_s(arrivals[site], *commit) for commit in levels]
+        delays_s += [min(times_s[index:]) - commit_s
+                     for index, (_, commit_s) in enumerate(levels) if commit_s < end_s]
     return delays_s
 
 

@@ -1,6 +1,7 @@
 """Types docs/pilot.md into one shell, with the Debian package unpacked in place of /usr."""
 
 import contextlib
+import csv
 import json
 import os
 import re
@@ -12,6 +13,7 @@ import time
 from pathlib import Path
 from types import SimpleNamespace
 
+import pytest
 from conftest import GATE_SITES, HOST, PROGRAM, ROOT, wait_until
 from sparkplug_host import Host, create_certificate
 
@@ -83,8 +85,26 @@ def check_pages(directory, watch_port):
         page.fill_field("[name=password]", "a password for alice\n")
         page.wait_for_text("#session", "alice")
         page.wait_for_text("#spills", "CSO_R2")
-        page.open((directory / "deployment/report.html").as_uri())
+        page.open((directory / "return/report.html").as_uri())
         assert "CSO_R2" in page.read_text("main")
+        page.open((directory / "replay/replay.html").as_uri())
+        assert "Control saved" in page.read_text("h1") and len(page.read_table(".fits")) == 10
+
+
+def check_return(directory, spills_ml):
+    with open(directory / "return/return.csv", newline="") as file:
+        rows = list(csv.DictReader(file))
+    volumes_ml = {row["outfall"]: 1e6 * (float(row["volume_m3"]) + float(row["suspect_volume_m3"]))
+                  for row in rows}
+    assert volumes_ml == pytest.approx(spills_ml, abs=1000)
+    assert all(int(row["count_12_24"]) == 1 and float(row["rain_mm"]) > 10 for row in rows)
+
+
+def check_replay(directory, true_spill_ml):
+    cases = json.loads((directory / "replay/replay.json").read_text())["cases"]
+    print(true_spill_ml, cases)
+    assert 0 < true_spill_ml < 0.9 * cases["passive"]["river_spill_ml"]
+    assert cases["operated"]["river_spill_ml"] == pytest.approx(true_spill_ml, rel=0.05)
 
 
 def test_ten_sites_go_from_shadow_mode_through_a_storm_to_a_utilitys_systems(tmp_path):
@@ -106,17 +126,20 @@ def test_ten_sites_go_from_shadow_mode_through_a_storm_to_a_utilitys_systems(tmp
                                          re.DOTALL)
         type_block(shell, "trap 'echo COMMAND_FAILED' ERR")
         transcript = "".join(follow_block(shell, block) for block in blocks)
-        water = json.loads((directory / "storm/summary.json").read_text())["water"]
-        check_scada_volumes(directory, {name: spill_ml for name, spill_ml in water["outfalls_ml"].items()
-                                        if name.startswith("CSO")})
+        storm = json.loads((directory / "storm/summary.json").read_text())
+        spills_ml = {name: spill_ml for name, spill_ml in storm["water"]["outfalls_ml"].items()
+                     if name.startswith("CSO")}
+        check_scada_volumes(directory, spills_ml)
         check_pages(directory, watch_port)
         follow_block(shell, last_block)
 
     with contextlib.closing(sqlite3.connect(directory / "deployment/historian.sqlite")) as database:
         dry_settings = database.execute(
             "SELECT DISTINCT kind, value FROM records WHERE kind IN ('shadow', 'command') AND time_ms < ? "
-            "ORDER BY kind", [json.loads((directory / "storm/summary.json").read_text())["start_ms"]])
+            "ORDER BY kind", [storm["start_ms"]])
         assert dry_settings.fetchall() == [("command", 1), ("shadow", 1)]
     assert transcript.count('site.mode: "shadow" -> "mesh"') == 20
     assert "lockout G_R2 by alice: acknowledged" in transcript
     assert "release G_R2 by carol: acknowledged" in transcript
+    check_return(directory, spills_ml)
+    check_replay(directory, storm["water"]["river_spill_ml"])
