@@ -4,6 +4,7 @@ import time
 
 from cluster.conftest import wait_until
 from deployment.conftest import replace_text
+from peers.test_several_historians import add_historian, start_historian, wait_until_caught_up
 from sparkplug_host import BAD, GOOD, STALE
 
 
@@ -90,6 +91,25 @@ def test_all_is_stale_without_a_historian_and_no_total_falls_with_its_disk(runni
     host.wait_for_reading("", "Outfalls/CSO_R2/Volume", 0.5)
     volumes = [message.metrics.get("Outfalls/CSO_R2/Volume") for message in host.messages[first_index:]]
     assert {volume["value"] for volume in volumes if volume} <= {0.5, None}
+    assert host.count_messages("NBIRTH") == 1
+
+
+def test_a_second_historian_feeds_the_bridge_when_the_first_is_destroyed(pilot, host, start_bridge):
+    add_historian(pilot.path / "field.toml")
+    pilot.commission()
+    start_historian(pilot, "historian-2")
+    pilot.start_everything()
+    wait_until_caught_up(pilot, "historian-2")
+    start_bridge()
+    pilot.add_spill("R2", 500)
+    host.wait_for_reading("", "Outfalls/CSO_R2/Volume", 0.5)
+    pilot.kill_program("historian")
+    for path in pilot.deployment.glob("historian.sqlite*"):
+        path.unlink()
+    pilot.plcs["R2"].start_spill(200)
+    host.wait_for_reading("", "Outfalls/CSO_R2/Volume", 0.7)
+    host.wait_for_reading("", "Historian/Alarms/historian_down", True)
+    wait_for_all_sites(host, pilot)
     assert host.count_messages("NBIRTH") == 1
 
 
