@@ -51,6 +51,7 @@ TEST(SegmentPlan, AGateThatARuleHasLatchedJoinsTheCut) {
     SegmentResult& result = results[make_segment(start_h, start_h + 1)] = make_result(0);
     result.initial_state.ruled_settings = {1};
     result.final_state.ruled_settings = {start_h == 3 ? 0 : 0.9F};
+    result.final_state.setting_tolerances = {0.25F};
   }
   EXPECT_THAT(plan_mesh(results).missing_segments,
               ElementsAre(Field(&Segment::source_name, make_segment(3, 4).format_name())));

@@ -1,6 +1,7 @@
 """A study in segments gives the answers of unbroken runs."""
 import json
 import statistics
+from pathlib import Path
 
 import pytest
 from conftest import (MODEL, SHOWERS, read_rows, run_program, run_study, run_unbroken, write_scenario)
@@ -97,6 +98,28 @@ def test_a_gate_that_a_rule_has_latched_stays_so_across_cuts(tmp_path):
     study = run_study(scenario, tmp_path / "out")
     assert study["policies"]["passive"]["cuts"]["joined_count"] >= 5
     assert_matches_passive_run(study, scenario, tmp_path, 1e-3)
+
+
+STORM_PUMP = "[PUMPS]\nSTORM CHAMBER WORKS HEAD OFF 0 0\n[CURVES]\nHEAD PUMP4 0 0 0.3 0 0.4 0.05 3 0.05\n"
+THROTTLING = """AND NODE CHAMBER DEPTH > 0.2
+THEN ORIFICE THROTTLE SETTING = 0.3
+ELSE ORIFICE THROTTLE SETTING = 1"""
+RULES_WITH_MEMORY = {
+    "latched-pump": "RULE A\nIF SIMULATION DATE = 12/26/2026\nTHEN PUMP STORM STATUS = ON",
+    "small-latch": "RULE A\nIF SIMULATION DATE = 12/26/2026\nTHEN ORIFICE THROTTLE SETTING = 0.76",
+    "curve-of-time": "RULE A\nIF SIMULATION TIME > 0\nTHEN ORIFICE THROTTLE SETTING = CURVE DAYS",
+    "expression-of-time":
+        f"VARIABLE AGE = SIMULATION TIME\nEXPRESSION LATE = AGE - 5\nRULE A\nIF LATE > 0\n{THROTTLING}",
+    "timer": f"RULE A\nIF ORIFICE THROTTLE TIMEOPEN > 100\n{THROTTLING}",
+    "past-rain": f"RULE A\nIF GAGE GAUGE 48 > 10\n{THROTTLING}"}
+
+
+@pytest.mark.parametrize("name", RULES_WITH_MEMORY)
+def test_a_rule_keeps_its_history_across_cuts(tmp_path: Path, name: str) -> None:
+    tables = f"{STORM_PUMP}DAYS CONTROL 0 1 4 1 5 0.3 13 0.3\n[CONTROLS]\n{RULES_WITH_MEMORY[name]}\n"
+    scenario = write_scenario(tmp_path, MODEL + tables + "[OUTFALLS]\nWORKS 6 FREE\n")
+    scenario.write_text(scenario.read_text().replace('"PLANT"', '"PLANT", "WORKS"'))
+    assert_matches_passive_run(run_study(scenario, tmp_path / "out"), scenario, tmp_path, 1e-3)
 
 
 @pytest.mark.parametrize("model", [SNOW_MODEL, RDII_MODEL], ids=["snow", "rdii"])

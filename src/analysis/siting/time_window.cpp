@@ -67,7 +67,10 @@ City cut_time_window(City city, int64_t start_s, int64_t duration_s, double warm
   }
   for (ControlRule& rule : model.rules) {
     for (RuleCondition& condition : rule.conditions) {
-      condition.value -= condition.left.attribute == RuleAttribute::kElapsedTime ? start_s : 0;
+      if (condition.left.attribute == RuleAttribute::kElapsedTime) {
+        condition.value -= start_s;
+        condition.curve_offset += start_s * condition.curve_scale;
+      }
     }
   }
   city.scenario.warmup_h = std::max(city.scenario.warmup_h, warmup_h);

@@ -59,15 +59,49 @@ std::vector<RainInterval> list_busy_intervals(const City& city, std::vector<Rain
   return unite_intervals(std::move(intervals)).intervals;
 }
 
+// The dry time after which the model's rules decide in a segment as in the record, whose past rain, timers
+// and clock restart at a cut. Empty if none is enough. `cut_time_window` shifts the clock of a plain
+// condition.
+std::optional<int64_t> find_rule_memory_ms(const Model& model) {
+  int64_t memory_ms = 0;
+  bool is_bounded = true;
+  // `constant` is what a condition compares `variable` with, if that is its only use.
+  const auto add_variable = [&](RuleVariable variable, std::optional<double> constant) {
+    if (variable.attribute == RuleAttribute::kGaugePastDepth) {
+      memory_ms = std::max(memory_ms, variable.hour_count * kSegmentHourMs);
+    } else if (variable.attribute == RuleAttribute::kElapsedTime) {
+      is_bounded &= constant.has_value();
+    } else if (variable.attribute == RuleAttribute::kLinkTimeOpen ||
+               variable.attribute == RuleAttribute::kLinkTimeClosed) {
+      is_bounded &= constant && convert_to_ms(*constant) <= kBootMs;
+    }
+  };
+  for (const ControlRule& rule : model.rules) {
+    for (const RuleCondition& condition : rule.conditions) {
+      add_variable(condition.left, condition.right ? std::nullopt : std::optional(condition.value));
+      if (condition.right) {
+        add_variable(*condition.right, std::nullopt);
+      }
+    }
+  }
+  if (!model.rule_expressions.empty()) {
+    for (const NamedVariable& named : model.rule_variables) {
+      add_variable(named.variable, std::nullopt);
+    }
+  }
+  return is_bounded ? std::optional(memory_ms) : std::nullopt;
+}
+
 // The last whole hour that leaves kBootMs in each dry spell, and each day before it.
-std::vector<Candidate> list_candidates(std::vector<RainInterval> busy_intervals, int64_t duration_ms) {
+std::vector<Candidate> list_candidates(std::vector<RainInterval> busy_intervals, int64_t duration_ms,
+                                       int64_t min_dry_ms) {
   busy_intervals.push_back({duration_ms, duration_ms});
   std::vector<Candidate> candidates;
   int64_t dry_start_ms = 0;
   for (const RainInterval& interval : busy_intervals) {
     const int64_t last_ms =
         (std::min(interval.start_ms, duration_ms) - kBootMs) / kSegmentHourMs * kSegmentHourMs;
-    for (int64_t time_ms = last_ms; time_ms >= dry_start_ms + kSegmentWarmupMs; time_ms -= kDayMs) {
+    for (int64_t time_ms = last_ms; time_ms >= dry_start_ms + min_dry_ms; time_ms -= kDayMs) {
       candidates.push_back({time_ms, time_ms - dry_start_ms});
     }
     dry_start_ms = interval.end_ms;
@@ -118,6 +152,10 @@ RainRecord find_wet_weather(const Model& model) {
 std::vector<int64_t> list_cut_times_ms(const City& city, const RainRecord& wet_weather,
                                        std::optional<double> segment_h) {
   const int64_t duration_ms = convert_to_ms(city.model.options.duration_s);
+  const std::optional<int64_t> rule_memory_ms = find_rule_memory_ms(city.model);
+  if (!rule_memory_ms) {
+    return {0, duration_ms};
+  }
   const double segment_ms = segment_h
                                 ? *segment_h * kSegmentHourMs
                                 : static_cast<double>(std::clamp(duration_ms / kDefaultSegmentCount,
@@ -130,7 +168,8 @@ std::vector<int64_t> list_cut_times_ms(const City& city, const RainRecord& wet_w
   };
   // The longer the weather has been dry, the less a network remembers of it.
   std::vector<Candidate> candidates =
-      list_candidates(list_busy_intervals(city, wet_weather.intervals), duration_ms);
+      list_candidates(list_busy_intervals(city, wet_weather.intervals), duration_ms,
+                      std::max(kSegmentWarmupMs, *rule_memory_ms));
   std::ranges::stable_sort(candidates, std::greater(), &Candidate::dry_ms);
   std::set<int64_t> times_ms{0, duration_ms};
   for (const Candidate& candidate : candidates) {

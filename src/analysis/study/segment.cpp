@@ -2,8 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <limits>
 #include <map>
-#include <set>
+#include <optional>
 
 #include "analysis/harm/baseline_runs.h"
 #include "analysis/siting/time_window.h"
@@ -27,24 +28,54 @@ std::vector<Event> shift_events(std::vector<Event> events, double Event::*time_s
   return events;
 }
 
-CutState read_cut_state(const Model& model, const Hydraulics& hydraulics) {
-  std::set<uint32_t> links;
-  for (const ControlRule& rule : model.rules) {
-    for (const auto* actions : {&rule.then_actions, &rule.else_actions}) {
-      for (const RuleAction& action : *actions) {
-        // A pump cycles, so its state at one instant is a matter of phase.
-        if (model.links[action.link].kind != LinkKind::kPump) {
-          links.insert(action.link);
+// Counts the changes of the settings that the model's rules make, to tell a latch from a cycle.
+class RuledLinkMonitor {
+ public:
+  explicit RuledLinkMonitor(const Model& model) : model_(model) {
+    for (const ControlRule& rule : model.rules) {
+      for (const auto* actions : {&rule.then_actions, &rule.else_actions}) {
+        for (const RuleAction& action : *actions) {
+          histories_.try_emplace(action.link);
         }
       }
     }
   }
-  CutState state{hydraulics.compute_ledger().storage_ml};
-  for (const uint32_t link : links) {
-    state.ruled_settings.push_back(hydraulics.get_link_settings()[link]);
+
+  void observe_settings(const Hydraulics& hydraulics) {
+    for (auto& [link, history] : histories_) {
+      const float setting = hydraulics.get_link_settings()[link];
+      history.change_count += history.setting.value_or(setting) != setting ? 1 : 0;
+      history.setting = setting;
+    }
   }
-  return state;
-}
+
+  CutState read_cut_state(const Hydraulics& hydraulics) const {
+    CutState state{hydraulics.compute_ledger().storage_ml};
+    for (const auto& [link, history] : histories_) {
+      const bool is_pump = model_.links[link].kind == LinkKind::kPump;
+      state.ruled_settings.push_back(hydraulics.get_link_settings()[link]);
+      state.setting_tolerances.push_back(history.change_count < 2 ? kLatchTolerance
+                                         : is_pump                ? kCycleTolerance
+                                                                  : kModulationTolerance);
+    }
+    return state;
+  }
+
+ private:
+  static constexpr float kLatchTolerance = 0.01F;
+  // A rule that modulates a gate leaves it a little apart in any two runs.
+  static constexpr float kModulationTolerance = 0.25F;
+  // The state of a pump that cycles is a matter of phase.
+  static constexpr float kCycleTolerance = std::numeric_limits<float>::max();
+
+  struct History {
+    std::optional<float> setting;
+    int change_count = 0;
+  };
+
+  const Model& model_;
+  std::map<uint32_t, History> histories_;  // By link.
+};
 
 // A 12/24 block is longer than the gaps that this closes, so the count of the joined discharges is the same.
 class DischargeJoiner {
@@ -81,12 +112,18 @@ void run_to_end(const City& city, int64_t start_ms, Simulation& simulation, Segm
     }
   });
   const int64_t duration_ms = convert_to_ms(city.model.options.duration_s);
+  RuledLinkMonitor ruled_links(city.model);
+  result.initial_state = ruled_links.read_cut_state(simulation.get_plant().get_hydraulics());
   while (!simulation.is_finished()) {
     const int64_t period_start_ms = simulation.get_plant().get_time_ms();
     simulation.step();
     const Plant& plant = simulation.get_plant();
     meter.record_period(period_start_ms, std::min(plant.get_time_ms(), duration_ms), plant.get_hydraulics());
+    if (period_start_ms >= duration_ms - kSegmentWarmupMs) {
+      ruled_links.observe_settings(plant.get_hydraulics());
+    }
   }
+  result.final_state = ruled_links.read_cut_state(simulation.get_plant().get_hydraulics());
 }
 
 }  // namespace
@@ -122,10 +159,9 @@ SegmentOutputs run_segment(const City& record, std::shared_ptr<const Commissioni
   const City city = make_segment_city(record, segment, std::move(inputs));
   Simulation simulation(city, {.output_directory = run_directory, .policy = segment.policy},
                         segment.policy == Policy::kMesh ? std::move(mesh_commissioning) : nullptr);
-  SegmentResult result{.initial_state = read_cut_state(city.model, simulation.get_plant().get_hydraulics())};
+  SegmentResult result;
   run_to_end(city, segment.start_ms, simulation, result);
   const Plant& plant = simulation.get_plant();
-  result.final_state = read_cut_state(city.model, plant.get_hydraulics());
   std::ranges::copy_if(plant.get_spill_meter().get_outfall_years(), std::back_inserter(result.outfall_years),
                        [](const SpillMeter::OutfallYear& year) { return year.volume_ml > 0; });
   const Actuators& actuators = plant.get_actuators();

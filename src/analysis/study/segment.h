@@ -32,7 +32,9 @@ struct Segment {
 // What must agree on both sides of a cut.
 struct CutState {
   int64_t storage_ml = 0;
-  std::vector<float> ruled_settings;  // Of the gates that the model's rules move, which may have latched.
+  std::vector<float> ruled_settings;  // Of the links that the model's rules move, which may have latched.
+  // By how much each may differ after the cut. Only that of a final state counts.
+  std::vector<float> setting_tolerances;
 };
 
 // Times count from the start of the record, except in `summary`.
@@ -50,7 +52,7 @@ struct SegmentResult {
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Segment, policy, start_ms, end_ms, has_extra_drain, source_name)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CutState, storage_ml, ruled_settings)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CutState, storage_ml, ruled_settings, setting_tolerances)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpillMeter::OutfallYear, year, node, volume_ml, duration_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpillMeter::Discharge, year, node, start_ms, end_ms, volume_ml)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentResult, summary, initial_state, final_state, first_storm_inflow_ml,

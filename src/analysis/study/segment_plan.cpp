@@ -9,8 +9,6 @@ namespace stormmesh {
 namespace {
 
 constexpr double kMinToleranceMl = 1e6;
-// A rule that modulates a gate leaves it a little apart in any two runs; one that has latched, far apart.
-constexpr float kMaxSettingDifference = 0.25F;
 
 struct PlanEntry {
   Segment segment;
@@ -29,14 +27,15 @@ CutStatus check_cut(const PlanEntry& earlier_entry, const PlanEntry& later_entry
   const double tolerance_ml = std::max(
       kMinToleranceMl,
       tolerance.pump_phase_ml + tolerance.inflow_fraction * static_cast<double>(later.first_storm_inflow_ml));
-  const auto is_near = [](float first, float second) {
-    return std::abs(first - second) <= kMaxSettingDifference;
-  };
-  return static_cast<double>(std::abs(compute_mismatch_ml(earlier, later))) <= tolerance_ml &&
-                 std::ranges::equal(earlier.final_state.ruled_settings, later.initial_state.ruled_settings,
-                                    is_near)
-             ? CutStatus::kGood
-             : CutStatus::kBad;
+  bool is_near = static_cast<double>(std::abs(compute_mismatch_ml(earlier, later))) <= tolerance_ml;
+  for (size_t index = 0; const float setting : earlier.final_state.ruled_settings) {
+    is_near &= std::abs(setting - later.initial_state.ruled_settings.at(index)) <=
+               earlier.final_state.setting_tolerances.at(index);
+    ++index;
+  }
+  // Joining the same two segments again would change nothing.
+  const bool is_joined = later_entry.segment.source_name == earlier_entry.segment.format_name();
+  return is_near || is_joined ? CutStatus::kGood : CutStatus::kBad;
 }
 
 // A segment of some days forgets most of its initial water, so its end hardly moves when it runs again. The
