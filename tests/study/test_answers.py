@@ -25,11 +25,12 @@ TANK SLOW 10
 """
 
 
-def assert_mesh_is_within_scatter(study, scenario, tmp_path):
-    spills_ml = [run_unbroken(scenario, tmp_path / f"mesh-{seed}", "mesh", seed)["water"]["river_spill_ml"]
-                 for seed in range(1, 4)]
-    assert study["policies"]["mesh"]["water"]["river_spill_ml"] == pytest.approx(
-        statistics.mean(spills_ml), rel=0.01, abs=max(spills_ml) - min(spills_ml))
+def assert_mesh_is_within_scatter(scenario: Path, tmp_path: Path) -> None:
+    """One run scatters by 1.2% with its seed, so 2% is three standard errors between two means of six."""
+    studies = [run_study(scenario, tmp_path / f"study-{seed}", "--seed", seed) for seed in range(1, 7)]
+    runs = [run_unbroken(scenario, tmp_path / f"mesh-{seed}", "mesh", seed) for seed in range(1, 7)]
+    mean_ml = statistics.mean(study["policies"]["mesh"]["water"]["river_spill_ml"] for study in studies)
+    assert mean_ml == pytest.approx(statistics.mean(run["water"]["river_spill_ml"] for run in runs), rel=0.02)
 
 
 def assert_matches_passive_run(study, scenario, tmp_path, tolerance):
@@ -44,7 +45,7 @@ def assert_matches_passive_run(study, scenario, tmp_path, tolerance):
 def test_years_counts_and_storms_are_those_of_unbroken_runs(tmp_path):
     scenario = write_scenario(tmp_path)
     study = run_study(scenario, tmp_path / "out")
-    assert_mesh_is_within_scatter(study, scenario, tmp_path)
+    assert_mesh_is_within_scatter(scenario, tmp_path)
     summary = assert_matches_passive_run(study, scenario, tmp_path, 1e-4)
     rows = read_rows(tmp_path / "out/annual.csv")
     assert list(rows[0]) == ["policy", "year", "outfall", "volume_m3", "duration_h", "count_12_24"]
@@ -136,10 +137,10 @@ def test_faults_and_orders_keep_their_times_and_are_never_cut(tmp_path):
               f"duration_s = {3600 * 40}\n" + order.format("lockout", 3600 * 80) +
               order.format("release", 3600 * 170))
     scenario = write_scenario(tmp_path, tables=tables)
-    study = run_study(scenario, tmp_path / "out")
+    run_study(scenario, tmp_path / "out")
     starts_h = [int(path.name.split("-")[1]) for path in tmp_path.glob("out/segments/results/*.json")]
     assert len(starts_h) > 4 and not any(80 <= hour <= 182 or 200 <= hour <= 252 for hour in starts_h)
-    assert_mesh_is_within_scatter(study, scenario, tmp_path)
+    assert_mesh_is_within_scatter(scenario, tmp_path)
 
 
 def test_water_that_is_held_at_the_end_is_judged_after_it_has_drained(tmp_path):
