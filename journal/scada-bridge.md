@@ -37,4 +37,13 @@ The payload is written with protozero, which is header-only. libprotobuf or nano
 
 - I expected mosquitto to drop a burst of births above `max_queued_messages`, and the host to ask for rebirths for ever. On loopback a subscriber that took 2 ms for a message got all 4,801 at the default of 1,000,
   probably because the socket buffers hold them. The broker's source does drop above the limit, so the manual still asks for 10,000.
-- The benchmark first reported levels that never arrived. Most had been replaced by a newer status within the same second, or were older than the site's newest. The last 2 of 3,590 went when it matched a suspect sensor's level, which the store has as null, with bad quality.
+- The benchmark first reported levels that never arrived, and each correction was to the benchmark. I did not trace the single cases.
+
+| it counts a level as delivered when | levels | median, s | p99, s | worst, s |
+| --- | ---: | ---: | ---: | ---: |
+| the same value arrives | 5,493 | 0.91 | never | never |
+| that or a later one of the site arrives, and only a site's newest row counts | 3,590 | 0.83 | 1.32 | 2 never |
+| and a suspect level, which the store has as null, matches bad quality | 7,883 | 0.65 | 1.14 | 65 |
+| and the host may hold it already, since a level that returns within one read is no change | 7,512 | 0.55 | 1.14 | 1.29 |
+
+The first two ran without optimisation. The delay is the period of reading, 1 s: a read of 2,400 sites takes about 50 ms of CPU time, so a shorter period would buy little for the target of 5 s.
