@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import shutil
 import signal
 import sqlite3
 import subprocess
@@ -13,8 +14,8 @@ from typing import Any
 import pytest
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
-from deployment.conftest import (HOST, PROGRAM, TIMEOUT_S, Pilot, fetch_dashboard, pilot,  # noqa: E402, F401
-                                 replace_text, run_program, wait_until)
+from deployment.conftest import (HOST, PROGRAM, SPEED, TIMEOUT_S, Pilot, fetch_dashboard,  # noqa: E402, F401
+                                 pilot, replace_text, run_program, wait_until)
 
 SECOND_HISTORIAN = f'[historian_2]\naddress = "{HOST}:7399"\n\n'
 RECORDS = "SELECT site, epoch, sequence, kind, volume_ml FROM records"
@@ -133,3 +134,41 @@ def test_a_historian_needs_its_own_address_and_store(
                          "--out", pilot.deployment)
     assert result.returncode == 2 and message in result.stderr, result.stderr
     assert not pilot.deployment.exists()
+
+
+def test_a_stopped_historian_is_backed_up_when_both_machines_have_one_store_path(
+        pilot: Pilot) -> None:  # noqa: F811
+    add_historian(pilot.path / "field.toml")
+    pilot.commission()
+    machine = shutil.copytree(pilot.deployment, pilot.path / "machine-2")
+    # `commission` refuses one path for two historians on loopback.
+    replace_text(machine / "historian-2.toml", r"historian-2\.sqlite", "historian.sqlite")
+    pilot.processes["historian-2"] = subprocess.Popen(
+        [f"{PROGRAM}-historian", "--config", machine / "historian-2.toml"])
+    pilot.start_everything()
+    wait_until(lambda: run_program("report", machine).returncode == 0)
+    pilot.kill_program("historian-2")
+    result = run_program("backup", machine, pilot.path / "backup.sqlite")
+    assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="README, known issues")
+def test_a_historian_whose_clock_is_ahead_shows_the_override_of_a_peer_in_force(
+        pilot: Pilot, fetch_dashboard: Callable[[str], str]) -> None:  # noqa: F811
+    add_historian(pilot.path / "field.toml")
+    pilot.commission()
+    pilot.start_everything()
+    pilot.send_order("override", "G_N3", "--setting", 0.5, "--for-s", 86400)
+    # Two days at the pilot's speed, for the second historian and for `watch`.
+    for name in ("historian-2.toml", "deployment.toml"):
+        replace_text(pilot.deployment / name, r"(?<=start_unix_s = )\d+",
+                     lambda match: str(int(match[0]) - 2 * 86400 // SPEED))
+    start_historian(pilot, "historian-2")
+    wait_until_caught_up(pilot, "historian-2")
+    pilot.kill_program("historian")
+    for path in pilot.deployment.glob("historian.sqlite*"):
+        path.unlink()
+    [order] = wait_until(lambda: json.loads(fetch_dashboard("/api/state")).get("orders"))
+    assert "acknowledged_s" in order and pilot.plcs["N3"].gates[0].override_remaining_ms > 0
+    if "ended_s" in order:
+        pytest.fail("the dashboard shows an override as ended while its PLC holds it")

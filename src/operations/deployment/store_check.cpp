@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "operations/deployment/management_client.h"
 #include "operations/deployment/rollout.h"
 #include "operations/deployment/store_selector.h"
@@ -60,9 +62,14 @@ StoreLocation load_checked_store_location(const Deployment& deployment) {
   StoreLocation location = deployment.load_store_location(index);
   Database store = open_input_store(location, StoreAccess::kReadOnly);
   check_deployment_id(store, deployment.get_record().deployment_id);
+  // Several machines may have a store at this path, and any one of their historians may be this machine's.
+  const auto is_excluded = [&](size_t other_index) {
+    return deployment.load_store_location(other_index) != location ||
+           is_historian_on_other_store(deployment.load_historian(other_index), store);
+  };
   if (std::holds_alternative<std::filesystem::path>(location) &&
       !store.get_connection().is_temporary_copy() &&
-      is_historian_on_other_store(deployment.load_historian(index), store)) {
+      std::ranges::all_of(deployment.list_historian_indices(), is_excluded)) {
     throw InputError(fmt::format(
         "{}: the running historian commits to another file; set `store` in field.toml to that file's "
         "absolute path, run `stormmesh apply`, and run this command on the historian's machine",
