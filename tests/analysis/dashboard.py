@@ -1,6 +1,7 @@
 """`stormmesh watch` and its cluster as processes, and an operator's steps on its page."""
 
 import contextlib
+import functools
 import http.client
 import json
 import re
@@ -23,10 +24,15 @@ class Watcher:
         assert process.stdout
         self.process = process
         self.url = process.stdout.readline().split()[-1]
-        self.key = process.stdout.readline().split()[-1]
         url_match = re.fullmatch(r"http://127\.0\.0\.1:(\d+)/", self.url)
         assert url_match, self.url
         self.port = int(url_match[1])
+
+    @functools.cached_property
+    def key(self) -> str:
+        """Read at first use, since a deployment's `watch` prints none."""
+        assert self.process.stdout
+        return self.process.stdout.readline().split()[-1]
 
     def send_request(self, path: str, method: str = "GET", body: str | None = None,
                      **headers: str) -> tuple[int, str]:
