@@ -49,4 +49,10 @@ Only the figures are measured. The rest is argued.
 
 `benchmarks/historian_failover.py --sites 240 --speed 4`, one run at a load average of 25 to 40 on 32 cores, with 50 viewers and 8 clients. A client's 2.5 s count four times at that speed.
 Median and worst time to the latch: 17 and 20 s without a fault, 27 and 31 s with the first historian destroyed, 24 and 29 s paused, and 29 and 33 s cut off. It was complete again after 77, 66 and 50 s.
-None of 226 orders failed or was lost, and all 5,605 pages showed `running`.
+None of 226 orders failed or was lost, and all 5,605 pages showed `running`. The manual has the run on 2,400 sites.
+
+The search passed 300 new seeds of `--failovers` and 80 of `--historians` with `--orders` and `--epochs` on the final code, and 370 on earlier builds. In between, 11 of 500 seeds showed an override as `expired` after it had been
+`superseded`. The cause was a rule that judged by the time of the replay, and they pass since its removal. Without the drop of a silent historian, 28 of 30 seeds fail on the spool. Without the copy, 24 of 30 end with different stores.
+Ignoring the drop notice, or skipping the poll, failed only one seed of 30 each, and not for a stale release. So no planted bug guards those two yet; that needs a mix that aims releases at a historian's return.
+
+To end the race of two rounds, a poll could carry its round's age, and the gateway would keep the youngest.
