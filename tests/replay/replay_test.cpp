@@ -82,6 +82,13 @@ TEST(OperatedMode, AFallbackOrATripInWetWeatherIsAnInterruption) {
   EXPECT_TRUE(is_interrupted(0, kHourMs));
 }
 
+TEST(OperatedMode, ASuspectSensorInWetWeatherIsAnInterruption) {
+  const std::vector<RainInterval> wet{{kHourMs, 2 * kHourMs}};
+  EXPECT_TRUE(
+      find_operated_mode({.modes = {{0, OperatingMode::kMesh}, {kMinuteMs, OperatingMode::kSafety}}}, wet)
+          .has_interruption);
+}
+
 TEST(LevelFit, IsPoorOnlyIfTheErrorIsLargeAndUnexplained) {
   const auto fit_levels = [](double amplitude_m, double error_m) {
     LevelFit fit;

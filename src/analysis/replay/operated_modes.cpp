@@ -39,7 +39,8 @@ OperatedMode find_operated_mode(const RecordedSite& site, std::span<const RainIn
     }
     ordered_ms +=
         change.mode == OperatingMode::kOverride || change.mode == OperatingMode::kLockout ? wet_ms : 0;
-    fallback_ms += change.mode == OperatingMode::kFallback ? wet_ms : 0;
+    fallback_ms +=
+        change.mode == OperatingMode::kFallback || change.mode == OperatingMode::kSafety ? wet_ms : 0;
   }
   const auto is_wet = [&](int64_t time_ms) {
     return sum_overlap_ms(wet_intervals, time_ms, time_ms + 1) > 0;
