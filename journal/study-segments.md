@@ -60,6 +60,21 @@ The weights are rough ratios of Lindmere's storm day and its dry day at rest. Th
 For Dask, a child process holds the client, and the C++ scheduler keeps only as many tasks in flight as there are worker threads. Writing the whole study in Python would have reused `run_batch`, but
 would have made the local case depend on the Python module.
 
+## Against unbroken runs
+
+The figures of this table precede the mesh's rest in dry weather and the joining of segments.
+
+| `mesh` | in segments | unbroken, seeds 1 and 2 |
+| --- | --- | --- |
+| Astlingen, a year: spill in m3, and count | 265,503; 245 | 265,594 and 265,360; 246 and 245, measured at an earlier release |
+| 40 sites, 90 days: spill and flooding in m3 | 20,673; 23.2 | 20,441 and 20,353; 27.9 and 26.1 |
+
+The second is 1.1% above the higher seed, and two seeds say little of the scatter. Its `passive` differs by 0.6%, with identical inflow, presumably from the pumps' phase.
+An unbroken year of Lindmere under `mesh` was started for two seeds on 8 threads each, and stopped by a timeout of 14 minutes at 98%. That comparison is open.
+
+A year of Lindmere keeps 32 cores only 80% busy, because one wet spell without a cut takes 117 s. A decade has enough other segments to cover that. Its CPU time, about 9 s for each day of `mesh`, is
+twice what 10 minutes allow, and the study adds only the warm-ups to it: 60 half-days for each policy, at about 1 s a day, or under 2%.
+
 ## A test that was wrong
 
 The first test required `mesh` within 1% of one unbroken run, and missed by 4%. One storm of that small city spills 382, 452 or 439 m3 with seeds 1 to 3, unbroken, and 434, 397 or 438 in segments.
