@@ -6,7 +6,7 @@ import signal
 
 import pytest
 from conftest import SITE_NAME, append_table, find_site_index, run_storm
-from dashboard import confirm_dialog, start_control_room, start_watcher
+from dashboard import SECRET, confirm_dialog, start_control_room, start_watcher
 
 
 def test_a_crashed_site_is_named_and_its_alarm_is_acknowledged_and_shelved_in_the_historian(page, city_copy):
@@ -32,7 +32,7 @@ def test_a_crashed_site_is_named_and_its_alarm_is_acknowledged_and_shelved_in_th
         assert launcher.query("SELECT alarm, action, author FROM alarm_actions ORDER BY action_id") == [
             ("down", "acknowledge", "day shift"), ("down", "shelve", "<b>planner</b>")]
 
-        with start_watcher(launcher.directory) as second_watcher:
+        with start_watcher(launcher.directory, SECRET) as second_watcher:
             page.open(second_watcher.url)
             assert "Shelved by <b>planner</b>" in page.read_text(f"#shelved-alarms {alarm}")
             page.press_button(".list-panel > details:last-child > summary")

@@ -43,6 +43,7 @@ enum class Channel : uint8_t {
   kStoredKeys,
   kAccounts,
   kPeers,
+  kAlarmActions
 };
 
 }  // namespace stormmesh

@@ -9,7 +9,6 @@
 #include "operations/page/network_description.h"
 #include "platform/drivers/diagnostics.h"
 #include "platform/support/input_error.h"
-#include "services/historian/store/database.h"
 
 namespace stormmesh {
 namespace {
@@ -184,7 +183,7 @@ PageJson Dashboard::submit_order(const std::string& body, const Login& login) co
 }
 
 PageJson Dashboard::submit_alarm_actions(const std::string& body, const Login& login,
-                                         const Snapshot& snapshot) {
+                                         const Snapshot& snapshot) const {
   const std::vector<AlarmAction> actions =
       parse_alarm_request(body, login, city_.sites.size(), snapshot.time_ms);
   if (snapshot.phase != RunPhase::kRunning && snapshot.phase != RunPhase::kCatchingUp) {
@@ -192,9 +191,7 @@ PageJson Dashboard::submit_alarm_actions(const std::string& body, const Login& l
         fmt::format("alarm action refused: the dashboard's phase is {}; try again when it is running",
                     get_phase_name(snapshot.phase)));
   }
-  const std::lock_guard lock(alarm_actions_mutex_);
-  Database database(source_->get_store_location(), Database::Access::kReadWrite);
-  store_alarm_actions(database, actions);
+  source_->open_order_link()->store_alarm_actions(actions);
   return {{"stored_count", actions.size()}};
 }
 

@@ -55,7 +55,7 @@ class Dashboard {
   Page obtain_page();
   HttpResponse obtain_site_history(std::string_view site_text);
   PageJson submit_order(const std::string& body, const Login& login) const;
-  PageJson submit_alarm_actions(const std::string& body, const Login& login, const Snapshot& snapshot);
+  PageJson submit_alarm_actions(const std::string& body, const Login& login, const Snapshot& snapshot) const;
 
   std::unique_ptr<WatchSource> source_;
   const City& city_;
@@ -68,7 +68,6 @@ class Dashboard {
   std::mutex histories_mutex_;  // Guards the next two.
   StoreReader history_reader_;
   std::vector<SiteHistory> site_histories_;
-  std::mutex alarm_actions_mutex_;
   std::future<void> early_refresh_;  // Last, because its destructor waits for a thread that uses the others.
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "operations/deployment/alarm_client.h"
 #include "operations/deployment/deployment.h"
 #include "operations/deployment/historian_rotation.h"
 #include "operations/deployment/management_client.h"
@@ -36,6 +37,10 @@ class DeploymentOrderLink final : public OrderLink {
         handle_answer(std::move(*answer));
       }
     });
+  }
+
+  void store_alarm_actions(std::span<const AlarmAction> actions) override {
+    send_alarm_actions(port_, historians_, actions);
   }
 
  private:

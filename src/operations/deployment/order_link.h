@@ -8,6 +8,7 @@
 #include "platform/drivers/system_clock.h"
 #include "platform/link/link_port.h"
 #include "services/historian/orders/order_submission.h"
+#include "services/historian/store/alarm_actions.h"
 
 namespace stormmesh {
 
@@ -24,6 +25,8 @@ class OrderLink {
   virtual void send_submission(const OrderSubmission& submission) = 0;
   // Returns as soon as anything has arrived.
   virtual void receive_answers(int64_t timeout_us, const std::function<void(OrderAnswer)>& handle_answer) = 0;
+  // See send_alarm_actions.
+  virtual void store_alarm_actions(std::span<const AlarmAction> actions) = 0;
 };
 
 // The historian's clock runs at `clock_speed` times real time, and its link by `link_calendar`.

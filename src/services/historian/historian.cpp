@@ -560,6 +560,10 @@ OrderAnswer Historian::answer_submission(int64_t now_ms, const OrderSubmission& 
   return answer;
 }
 
+void Historian::store_alarm_actions(std::span<const AlarmAction> actions) {
+  stormmesh::store_alarm_actions(implementation_->await_archive().get_database(), actions);
+}
+
 void Historian::set_keys(HistorianKeys keys) {
   implementation_->await_archive();
   implementation_->collector.remove_forged_entries();

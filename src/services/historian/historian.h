@@ -18,6 +18,7 @@
 #include "platform/crypto/keys.h"
 #include "services/historian/orders/clock_origin.h"
 #include "services/historian/orders/order_submission.h"
+#include "services/historian/store/alarm_actions.h"
 #include "services/historian/store/catalogue.h"
 #include "services/historian/store/level_retention.h"
 #include "services/historian/store/store_location.h"
@@ -102,6 +103,9 @@ class Historian {
   // order.
   OrderAnswer answer_submission(int64_t now_ms, const OrderSubmission& submission,
                                 std::span<const SiteIndex> shadow_sites = {});
+
+  // Durable when it returns.
+  void store_alarm_actions(std::span<const AlarmAction> actions);
 
   // For the announcement of a running boot; see EpochRequest.
   void handle_site_boot(SiteIndex site, uint32_t epoch, int64_t boot_id);

@@ -7,6 +7,7 @@
 #include "platform/configuration/management.h"
 #include "platform/support/extended_message.h"
 #include "services/historian/backup/store_move.h"
+#include "services/historian/store/alarm_submission.h"
 
 namespace stormmesh {
 namespace {
@@ -14,6 +15,7 @@ namespace {
 constexpr int64_t kTickPeriodMs = kSamplePeriod.count();
 constexpr int64_t kMaxRetryPeriodMs = 86'400'000;
 constexpr size_t kMaxTextBytes = 1000;
+constexpr size_t kMaxAlarmNonceCount = 4096;
 
 // `time_ms` is -1 or more.
 int64_t find_next_multiple(int64_t time_ms, int64_t period_ms) {
@@ -184,6 +186,8 @@ std::vector<uint8_t> HistorianServer::handle_message(int64_t now_ms, EndpointId 
     } else if (const std::optional<size_t> index = find_historian_index(peer);
                index && channel == Channel::kPeers) {
       historian.handle_peer_message(now_ms, *index, payload);
+    } else if (peer == kOperatorId && channel == Channel::kAlarmActions) {
+      reply = answer_alarm_submission(payload, historian);
     } else if (peer == kOperatorId) {
       if (const std::optional<OrderSubmission> submission = decode_message<OrderSubmission>(payload)) {
         reply = encode_message(answer_submission(now_ms, *submission, historian));
@@ -191,6 +195,27 @@ std::vector<uint8_t> HistorianServer::handle_message(int64_t now_ms, EndpointId 
     }
   });
   return reply;
+}
+
+// A delayed repeat of a shelving must not undo a later unshelving, so each nonce is stored once.
+std::vector<uint8_t> HistorianServer::answer_alarm_submission(std::span<const uint8_t> payload,
+                                                              Historian& historian) {
+  const std::optional<AlarmSubmission> submission = decode_message<AlarmSubmission>(payload);
+  if (!submission || submission->kind > AlarmActionKind::kUnshelve) {
+    return {};
+  }
+  if (std::ranges::count(alarm_nonces_, submission->nonce) == 0) {
+    std::vector<AlarmAction> actions;
+    for (const AlarmOccurrence& occurrence : submission->occurrences) {
+      actions.push_back(
+          {submission->kind, occurrence, submission->author, submission->time_ms, submission->until_ms});
+    }
+    historian.store_alarm_actions(actions);
+    if (alarm_nonces_.push_back(submission->nonce); alarm_nonces_.size() > kMaxAlarmNonceCount) {
+      alarm_nonces_.pop_front();
+    }
+  }
+  return encode_message(AlarmAnswer{submission->nonce});
 }
 
 OrderAnswer HistorianServer::answer_submission(int64_t now_ms, const OrderSubmission& submission,

@@ -4,6 +4,7 @@
 // To the sites, a failure of the store is a crash of the historian: nothing uncommitted was acknowledged.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <future>
 #include <optional>
@@ -86,10 +87,12 @@ class HistorianServer {
   void schedule_retry(int64_t now_ms);
   void probe_previous_stores(int64_t now_ms);
   void suspend_store(int64_t now_ms);
+  std::vector<uint8_t> answer_alarm_submission(std::span<const uint8_t> payload, Historian& historian);
   OrderAnswer answer_submission(int64_t now_ms, const OrderSubmission& submission,
                                 Historian& historian) const;
 
   ServerSettings settings_;
+  std::deque<uint64_t> alarm_nonces_;  // Of the last stored submissions.
   CommitSchedule schedule_;
   OptionsFactory make_options_;
   FailureHandler handle_failure_;

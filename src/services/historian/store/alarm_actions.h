@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "core/protocol/record.h"
+#include "platform/support/serialiser.h"
 
 namespace stormmesh {
 
@@ -27,6 +28,10 @@ struct AlarmOccurrence {
   std::string alarm;
   SiteIndex site = 0;  // kNoSite for an alarm of the whole store.
   int64_t raised_ms = 0;
+
+  static void transfer_fields(auto& archive, auto& self) {
+    transfer_values(archive, self.alarm, self.site, self.raised_ms);
+  }
 };
 
 // An acknowledgement covers its occurrence alone. A shelving covers every occurrence of that alarm at that
@@ -39,7 +44,7 @@ struct AlarmAction {
   int64_t until_ms = 0;  // kShelve only.
 };
 
-// In one transaction.
+// In one transaction. Only a historian calls it; see AlarmSubmission.
 void store_alarm_actions(Database& database, std::span<const AlarmAction> actions);
 
 // The latest acknowledgement of each occurrence, and the latest shelving or unshelving of each site and
