@@ -47,7 +47,7 @@ def list_qualifications(replay):
 def is_disturbed(pilot, replay):  # noqa: F811
     """Whether a busy machine has stalled the plant or the controllers, which no model reproduces."""
     summary = json.loads((pilot.path / "plant/summary.json").read_text())
-    evidence = [summary["hardware_trip_count"], summary["skipped_period_count"],
+    evidence = [summary["hardware_trip_count"], summary["skipped_period_count"] > 4,
                 replay["gauges"][0]["gap_s"] >= 300, "interruption" in list_qualifications(replay)]
     if any(evidence):
         warnings.warn(f"the rehearsal stalled, so its spill is not compared: {evidence}")
