@@ -15,10 +15,19 @@ Each plan is a design that has not been built or measured. Control has its own i
 
 ## Meters
 
-1. Rivers log 96 idle readings a day. Store each boot's last status time first, and base `is_meter_silent`, the report's coverage and the independent checker on it.
-2. A repair replays a site's whole log. Give `SiteMeters::invalidate_volumes` the first damaged key, and it starts at a checkpoint. A ranged report can start at one too.
+1. Rivers log 96 idle readings a day, which [stay](five-years-of-history.md#idle-readings).
+2. A repair replays a meter from the checkpoint before the damage to the end of its log. It could stop at the first later checkpoint whose state is unchanged, and shift the totals of the rest.
 3. The simulated PLC has no fault bit or reset counter, so only `MeterQualityTest` and one deployment test cover them.
 4. The meter code halves only if a measured volume requires both signals; see [meter-quality](meter-quality.md).
+
+## Years of history
+
+1. Orders are half of a start, and so of the 2.4 s pause in `revoke`. They are verified twice and all loaded. Load only those of `select_current_orders`, and leave the others to the scrubber.
+2. `/api/state` passes over all orders and alarm actions. Keep a table of the current ones, written with each order.
+3. `DeploymentMonitor::check_directory` parses `deployment.toml` under the requests' mutex, which is the likely cause of the median of 60 ms with 50 viewers. Move it to a thread, and then look for the stall of 3 s.
+4. `backup` still writes `backup_keys`, its path and damage reports. Let it send only the path, and let the historian read the file's key sets on a thread. It should report the keys of damage too.
+5. The ages at which levels are thinned are in `HistorianOptions::level_retention`, and not yet in `field.toml`.
+6. Each scan of a period reads all 570,000 unpacked rows, and a report makes three. Summaries of blocks of row ids would skip them.
 
 ## Permits
 

@@ -1,0 +1,61 @@
+# Five years of history
+
+**Problem.** With one year of 2,400 sites, a start took 51 s, `revoke` stopped commits for 94 s, one damaged record for 7 minutes, and a dry year took 7 GB.
+The targets for five years are a start under 5 s, no pause over 2 s, `/api/state` within 100 ms at p99, a month's report under 10 s, and 2 GB a year.
+[The manual](../docs/long-history.md#figures) has the results. All were measured at a load average of 120 to 200, and only the size meets its target in every run.
+
+## Idle readings
+
+The first guess was that idle readings are the store: 232,000 a day in the old measurement. But only rivers log them now, and Lindmere has 14: 1,344 a day, or about 17 MB a year.
+A proof of coverage by statuses would change the site, the report and the independent checker for 1.6% of the growth, and statuses have no second copy. They stay.
+One storm of `cells` has 187,000 records, and 88,175 of them extend a revocation by rain. That is where to save next.
+
+## Records
+
+| option | verdict |
+| --- | --- |
+| Leave rows in order of arrival | A deployment has nearly a run for each record, so `runs` and its index about double the size, and a start reads them all. |
+| Compressed blobs by site | Perhaps a quarter of the size, but plain SQL cannot decode them, and `records` is a documented view. Not built. |
+| A file for each month | Every reader, backup, salvage and the views would need to span files. Not built. |
+| A table of key ranges, for the start alone | A second copy of a fact, which salvage and scripts make stale. Not built. |
+| Move each site's old rows into long runs of the same tables | Chosen: 37 bytes a record with everything, and 141 million records in 248,000 runs. Reading the key sets is 7% of a start. |
+
+Packed rows have ids from 2^34 on. Appended among the new rows, they would have left half-empty pages once those had moved. Negative ids take 9 bytes and not 5.
+A summary that fails its checksum counts as absent, so damage can cost time but hide no record.
+
+## Levels
+
+122 storms a year give about 130 million levels, or over 3.5 GB. These sizes are estimates from 28 bytes a row:
+
+| option | steady size | growth a year |
+| --- | ---: | ---: |
+| hourly peaks for good, after 90 days | 0.9 GB | 0.6 GB |
+| 62 days whole, hourly to 400 days, then daily | 1.2 GB | 0.03 GB |
+| 45 days whole, hourly to 180 days, then daily (chosen; measured 0.7 GB) | 0.7 GB | 0.03 GB |
+
+Only the last keeps the first year under 2 GB. Means would be new values that no site reported, and thinning them twice would not be idempotent, which `restore` needs.
+Age counts days that have levels, since a clock set years forward would otherwise destroy everything at once.
+
+## Start and repair
+
+| change | before | after |
+| --- | --- | --- |
+| `quick_check` of a large file only on its small tables | a lockout waited 13.5 s during `revoke` on 2.9 GB | 0.5 s |
+| rebuild the index only if the site's runs differ from it, and repair a window of keys | 19 s without a commit on 21 days | 3.4 s, with 4.8 million runs that were not packed yet |
+
+A background `quick_check` was rejected: it still reads everything at each start, and holds a snapshot while the log grows.
+The first comparison of table and index failed the test that flips bits in the index, since reading a damaged index throws. That now counts as a difference.
+A window that shows no damage widens to the whole log, because a damaged key can put the report anywhere.
+
+What is left of a start is mostly not records: 42% loads 182,600 orders, 13% verifies the small tables with them, and 15% parses the configuration.
+
+## The dashboard
+
+Each read ran the query for current orders twice, with about five scans each: 0.49 s for 182,500 orders, for which every viewer waited. One pass replaces them.
+Indexes on `orders` were rejected, since each is one more structure whose damage blocks a deletion. Serving an expired state during the next read would make every answer a second older,
+so the next read starts early instead. One viewer then had a median of 2 ms. With 50 the median is 56 to 83 ms, and two of three runs had a stall of up to 3 s that is not explained.
+
+## Wrong turns in the benchmark
+
+- Writing five years takes 55 minutes, a third of it in SQLite's search by row id.
+- `rehearse` filled 4 GB in two minutes: it raised each PLC's boot count to a clock epoch of 157 million by increments. That is now one step.
