@@ -39,3 +39,44 @@ a restored order's date is not the one that decided. The fact has to be recorded
 1. "Every record is final within a minute" failed 100 of 100 seeds, and "within two commits" 9 of 20. A simulation commits every 300 s, replicates a commit when the next starts, and stores the replicated key only with new rows.
    So the lost records of 71000857 were visible for 4 minutes before the pause of their gateway. The check is now on the loss, and not on the mark.
 2. `dashboard.lists_lockout_in_force` failed 26 times in a run with real processes. The dashboard rightly lists a lockout as `unknown` while the historian catches up, which the checker did not know. It now accepts that, and only in that phase.
+
+## A second reviewer: the checks that changed since
+
+| check | against what it replaced | verdict |
+| --- | --- | --- |
+| `precedes_rest_at_zero` | One more cause for a mark: a suspect step exactly onto the range, whose next marked step starts at 0. The checks of volume are unchanged. | Wider by that case, and sound. |
+| `dashboard.lists_lockout_in_force` | Accepts `unknown`, but only in `catching_up` and with the last known state `acknowledged`. A missing order still fails. | Wider, and sound. This rule does not bound that phase. |
+| The rain checker's interval | It comes from the view under test. A `partial` row has no lower bound, so a start that is too early passes. | Weaker for those rows, whose start only `TheRainOfAnOutageStarts` pins. Stricter in that it now reads the view. |
+| The audit's cause `resting` | `dry` ended at two tips. A rest needed 4.75 mm/h, or 0.95 m for 51 minutes. | Weaker, and now tightened; see below. A site that no gauge covers still has only the level's rule. |
+| The independent check of rests | A rest must end only at 12 mm/h, and a last state `resting` needs no dry gauge. | Weaker. Open. |
+| Recovery in the fault search, and `final_fallback_sites` | A resting site counts as back on the mesh, and a site that is cut off rests too. | Weaker in a run that ends at rest. Open. |
+| `a_regulator_that_pump_runs_fill`, with `rest_delay_s = 0` | With rest, town 8301 fails a check in 6 of 8 seeds (4 to 26 m3 of dry-weather overflow, once 124 m3 of spill). Awake it does in 2, and before today's changes in 0. Mean spill: 1,133, 1,106 and 1,121 m3, against 1,126 for `passive`. | Weaker: it no longer runs the default. `test_known_harm_of_pump_cycles` bounds that harm only with permits. |
+| `DownstreamStateP1`, without rest | The same assertions. `P1AndP4HoldAcrossRests` covers the remainder. | As strict. |
+| `test_dry_day`, `test_going_live` | From 100 and 200 added moves to 2, 0 and 30. | Stricter. |
+| The small well over 4 seeds; 940016 | The same bounds on more runs, and a bound on each run. | Stricter. |
+| `test_resume`; `P1.pump_starts`; the alarm's age | Other constants, with the same tolerance and purpose. | As strict. |
+| `ADryGaugeDoesNotVouch` | It pins the new 4 minutes from both sides. | As strict a test of a law that hands over 4 minutes later. |
+| 1041 | From 20 m3 in one run to a mean of 50 in 12, where 29 is measured. | The old bound held by its seed. One run of 600 m3 now passes; each run needs a bound. |
+| 830016 | From no flooding to an expected failure, with a mean of 6 m3. | It now shows the bug. One run of 72 m3 passes. |
+| `steep-gates-drain-too-far` | The median of 9 leaves four runs unbounded. At the defaults it no longer runs `local`, or compares the dry-weather overflow exactly. | Weaker. It passes as "no harm" while 3 of 12 seeds overflow on SWMM. |
+| A study's `mesh` against unbroken runs | One study against the range of three runs, which is 2.2% on average, failed after a change of the law. It is now two means of six within 2%. | The second reviewer's own change, so unreviewed. Over 24 seeds the study spills 0.7% less, which is two standard errors. |
+
+**A mesh that never woke passed the audit.** With every cause forced false, four hours of 4.4 mm/h spilled 5,705 m3 in place of 3,323 in one of four cities, and P4 held. Only the level caught the other three.
+A second window, over 2 mm/h for 36 minutes, catches all four, and raised no alarm in 400 runs just above its threshold. A drizzle of 2.0 mm/h, which cost up to 1,471 m3, still passes: in lighter rain the mesh may rest between two tips.
+
+**A study lost the history of the model's rules at each cut**, and no cut failed its check. Passive spill in m3, on the tests' tank:
+
+| rule | study | unbroken | fix |
+| --- | --: | --: | --- |
+| a date switches a storm pump on | 1,896 | 1,095 | a setting that has been steady for 12 h must agree across the cut |
+| a date throttles a gate to 0.76 | 2,194 | 2,439 | the same |
+| the time is a curve's input | 2,438 | 3,215 | the curve's offset is shifted |
+| the rain of the last 48 h | 3,399 | 3,569 | a cut needs that much dry weather |
+| the time in an expression; `TIMEOPEN > 100` | 2,438 | 3,206 | no cuts |
+
+All now agree within 0.1%. The last row runs serially; an offset on the rules' clock and inherited switch times would restore its cuts. Twenty days of Bellinge join 7 of 7 cuts for 6, in the same time.
+
+**A replay claimed a saving of 1,060 m3 where control had saved 6**, behind four stuck gates, and blamed the model. `interruption` now covers fallbacks, trips and suspect sensors.
+It does not read `stuck_actuator` or `plc_failure`, and a dead site keeps its last mode. The alarms are in the period's records; a site's silence would have to come from its levels.
+
+Rest itself showed no fault in 194 pairs of runs with and without it: 21 kinds of fault or order before a storm, mixed modes, slow radios, sudden rain, drizzle and plant outages. Nor did it after 52 dry days.
