@@ -55,10 +55,10 @@ class CaseRunner:
         return self.read_water(policy)
 
 
-def check_no_harm(case, runner):
+def check_no_harm(case, runner, policies=("local", "mesh")):
     runner.compute_water("passive")
     known_failures = []
-    for policy in ("local", "mesh"):
+    for policy in policies:
         runner.compute_water(policy)
         verdict = run_program("harm", runner.output_directory / policy, runner.output_directory / "passive")
         if bounds := case.get("known_harm", {}).get(f"{policy}/{runner.plant}"):
@@ -84,6 +84,7 @@ def check_median_harm(case, runner, bounds):
         runs.append(runner.read_failed_checks("mesh"))
     assert all(run.keys() <= bounds.keys() for run in runs), runs
     for name, bound in bounds.items():
+        assert max(run.get(name, 0) for run in runs) <= case.get("worst_run_bound", bound), runs
         assert statistics.median(run.get(name, 0) for run in runs) <= bound, runs
 
 
@@ -160,6 +161,7 @@ def test_case(name, plant, tmp_path):
 def test_case_does_no_harm_with_the_storage_trial(name, plant, tmp_path):
     case, runner = CASES[name], CaseRunner(CASE_DIRECTORY / name, plant, tmp_path)
     if "radio_seeds" in case:
+        check_no_harm(case, runner, policies=["local"])
         check_median_harm(case, runner, dict.fromkeys(case["unrestricted_bounds"], 0))
     else:
         check_no_harm(case, runner)

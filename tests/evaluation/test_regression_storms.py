@@ -96,6 +96,7 @@ def test_heavy_radio_loss_in_a_cloudburst_meets_sites_that_still_store(tmp_path:
     runs = [find_failed_checks(tmp_path, "series-gates/60/1041/extreme", RADIO_FAILURE | {"value": 0.9},
                                seed_offset=offset) for offset in range(12)]
     assert all(run.keys() <= {"flooding"} for run in runs), runs
+    assert max(run.get("flooding", 0) for run in runs) <= 200, runs
     assert sum(run.get("flooding", 0) for run in runs) <= 50 * len(runs), runs
 
 
@@ -206,6 +207,7 @@ def test_known_harm_of_a_delayed_step_without_permits(tmp_path: Path) -> None:
     runs = [find_failed_checks(tmp_path, "old-town/60/830016/extreme", rain_mm_per_h=DELAYED_STORM_MM_PER_H,
                                control=NO_PERMITS, seed_offset=offset) for offset in range(12)]
     assert all(run.keys() <= {"flooding"} for run in runs), runs
+    assert max(run.get("flooding", 0) for run in runs) <= 20, runs
     assert sum(run.get("flooding", 0) for run in runs) <= 6 * len(runs), runs
     if any(runs):
         pytest.fail(str(runs))
