@@ -34,6 +34,12 @@ Each plan is a design that has not been built or measured. Control has its own i
 1. A surge in a surcharged reach passes for runoff (journal/audit-of-permits.md). Average the estimate over the reach's period, and then excuse that revocation only by faults in the site's subtree.
 2. In a cluster the audit checks only the two revocations, because a process can stall with no fault in the scenario. Take each site's missed deadlines from its trace, and count them as outages on a gauge's path.
 
+## P4
+
+1. A reboot forgets a pump station's excess. In seed 83201127 a run of 60 m3 was followed by a holding of 0, which drains none of it. After a reboot 16 minutes later the station spent its tolerance again.
+   Replay the last runs from the log, as the gates' wear is, or begin a boot with the tolerance spent if the log shows a run since the last idle hour.
+2. A movable weir, or a drowned gate with two opposite errors: [learn the offsets](slack-for-gauge-errors.md#light-rain-and-the-cost-of-the-worst-case).
+
 ## Control under failures
 
 1. Sites that need a permit store nothing when a level wakes the mesh under dry gauges, as in an outage of the plant. A dry permit could allow storage for a level that has lasted; see [rest](rest-in-dry-weather.md).

@@ -154,3 +154,9 @@ The branches' releases, less the fill rate, now bound that flow from below in a 
 
 **Wrong guess.** That an overestimate of the flow is the safe side. It is for P4, but a site that passes less than it believes fills up, and then overflows or surges.
 So a movable weir, and a throttled, drowned gate with two opposite errors, stay open as bugs. It needs the difference of the two offsets, which a site could learn whenever its gate is open and no water flows.
+
+## 11,600 new seeds
+
+On ceeb701e, with `--gauge-offsets`: 2,300 plain seeds, 2,400 of `--rain-gauges`, 1,900 of `--races` and 2,500 of `--islands`, all with `--storage-trial`, and 2,500 without it. They start at 83000000 in steps of 100,000.
+P4 broke in one, 83201127, where [a reboot forgot a pump's excess](plans-for-open-bugs.md#p4). Four more broke true flows at a gauge that a fault had put off by over 5 cm.
+In 83001007 and 83401047 the checker called an override wrongly refused. Both came while the plant was paused after the historian had lost or rolled back its disk, so it probably could not have caught up; that was not traced.
