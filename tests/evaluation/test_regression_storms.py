@@ -57,7 +57,8 @@ def test_a_radio_failure_after_a_storm_causes_no_dry_weather_overflow(tmp_path, 
 
 def test_open_gates_that_drain_without_a_radio_keep_to_their_shares(tmp_path: Path) -> None:
     runs = [find_failed_checks(tmp_path, "variable-pumps/60/63008/cells",
-                               RADIO_FAILURE | {"start_s": 9 * 3600}, seed_offset=offset) for offset in range(8)]
+                               RADIO_FAILURE | {"start_s": 9 * 3600}, seed_offset=offset)
+            for offset in range(8)]
     assert sum(run.get("dry-overflow", 0) for run in runs) < 100, runs
 
 
