@@ -1,4 +1,5 @@
 """Runs every case of cases.toml through the program, and checks it against the expectation stated there."""
+import copy
 import json
 import os
 import shutil
@@ -6,6 +7,7 @@ import sqlite3
 import statistics
 import subprocess
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
@@ -76,12 +78,17 @@ def check_no_harm(case, runner, policies=("local", "mesh")):
 
 def check_median_harm(case, runner, bounds):
     """No run of `radio_seeds` fails a check outside `bounds`, and most keep within them."""
-    runs = []
-    for seed in case.get("radio_seeds", [None]):
-        runner.seed_arguments = [] if seed is None else ["--seed", seed, "--force"]
+    def run_seed(seed):
+        seed_runner = copy.copy(runner)
+        seed_runner.output_directory = runner.output_directory / f"seed-{seed}"
+        seed_runner.seed_arguments = [] if seed is None else ["--seed", seed]
         for policy in ("passive", "mesh"):
-            runner.compute_water(policy)
-        runs.append(runner.read_failed_checks("mesh"))
+            seed_runner.compute_water(policy)
+        return seed_runner.read_failed_checks("mesh")
+
+    seeds = case.get("radio_seeds", [None])
+    with ThreadPoolExecutor(len(seeds)) as executor:
+        runs = list(executor.map(run_seed, seeds))
     assert all(run.keys() <= bounds.keys() for run in runs), runs
     for name, bound in bounds.items():
         assert max(run.get(name, 0) for run in runs) <= case.get("worst_run_bound", bound), runs
