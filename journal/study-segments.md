@@ -72,8 +72,8 @@ The figures of this table precede the mesh's rest in dry weather and the joining
 The second is 1.1% above the higher seed, and two seeds say little of the scatter. Its `passive` differs by 0.6%, with identical inflow, presumably from the pumps' phase.
 An unbroken year of Lindmere under `mesh` was started for two seeds on 8 threads each, and stopped by a timeout of 14 minutes at 98%. That comparison is open.
 
-A year of Lindmere keeps 32 cores only 80% busy, because one wet spell without a cut takes 117 s. A decade has enough other segments to cover that. Its CPU time, about 9 s for each day of `mesh`, is
-twice what 10 minutes allow, and the study adds only the warm-ups to it: 60 half-days for each policy, at about 1 s a day, or under 2%.
+A year of Lindmere keeps 32 cores only 80% busy, because one wet spell without a cut takes 117 s. A decade keeps them 98% busy and joins no cut, yet takes 20.4 minutes against a target of 10.
+What is left is the cost of `mesh`, 9.5 s for each day with 32 running at once, against 1.1 s for `passive`; the target allows 4.2. The warm-ups are 492 half-days for each policy, or about 1.4% of the CPU time.
 
 ## A test that was wrong
 
