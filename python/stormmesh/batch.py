@@ -122,11 +122,18 @@ def time_call(call: Callable[[], Result]) -> tuple[Result, float]:
     return call(), time.monotonic() - start_s
 
 
+def _exit_with_parent(parent_pid: int) -> None:
+    """The kernel sends no signal for a parent that has died already. A fork server is its workers' parent."""
+    _core.exit_with_parent()
+    if os.getppid() != parent_pid and multiprocessing.get_start_method() != "forkserver":
+        os._exit(1)
+
+
 @contextlib.contextmanager
 def open_process_pool(process_count: int) -> Iterator[Executor]:
     """Kills its processes on exit, since a shutdown would wait for one that is stopped or still busy."""
     other_processes = set(multiprocessing.active_children())
-    with ProcessPoolExecutor(process_count, initializer=_core.exit_with_parent) as pool:
+    with ProcessPoolExecutor(process_count, initializer=_exit_with_parent, initargs=(os.getpid(),)) as pool:
         try:
             yield pool
         finally:
