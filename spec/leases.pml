@@ -11,6 +11,9 @@
  * A site with a gate and branches is the root of an island while it has no lease. It goes on granting, and it
  * rejoins by accepting a grant. Frames can be lost for any number of ticks, so that needs no step of its own.
  *
+ * Flows are 0 to 2, a waiver lasts 240 s, and clocks do not drift. No configuration has every fault on the
+ * largest tree, and the one with two re-issues has no waivers.
+ *
  * TOPOLOGY chooses the tree. MUTANT breaks one rule, and must then break an assertion. */
 
 #define LOAN 2 /* 60 s of grant, and 60 s to decide and to close. */

@@ -1,7 +1,8 @@
 (* The reference PLC program for control block version 2 of docs/plc.md, in IEC 61131-3 Structured Text.
 
-   It follows plc_program.py rule by rule, in the language's second edition. docs/plc.md says how it was checked. NO
-   PHYSICAL PLC HAS RUN IT: adapt it to yours, and prove the result with `stormmesh-controller --test-plc`.
+   It follows plc_program.py rule by rule, in the language's second edition. Compiled once with matiec, it passed
+   the PLC test on a PC and gave the Python program's registers in 100,000 random steps; the test suite does not repeat that.
+   NO PHYSICAL PLC HAS RUN IT: adapt it to yours, and prove the result with `stormmesh-controller --test-plc`.
 
    It has two gates or pumps; set ACTUATOR_COUNT and the bounds of the arrays for yours. Map `Registers` to the holding
    registers from `control_block` on, with `word_order = "low_first"`. The Modbus server must not write between the

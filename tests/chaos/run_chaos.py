@@ -1,6 +1,11 @@
 #!/usr/bin/python3
 """Runs a storm as real processes under faults from outside, and checks what the clients were told.
 
+Three launchers run a generated city on loopback, while operators send random orders and a viewer polls the
+dashboard. history.jsonl gets every request and answer. A violation is a gate that contradicts an answer, a
+record that is gone after a client read it, a spill total that falls, a controller that exits on a full disk,
+or a failed audit. The faults that fill a disk need a private mount namespace.
+
 Exit status: 0 no violation, 1 a violation, 77 no violation but not every fault could be injected.
 """
 

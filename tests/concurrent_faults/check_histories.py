@@ -1,5 +1,8 @@
 #!/usr/bin/python3
-"""Checks what the clients of run_machine.py were told. Exit status: 0 no violation, 1 a violation."""
+"""Checks what the clients of run_machine.py were told. Exit status: 0 no violation, 1 a violation.
+
+It needs a generated city or Lindmere, whose names tell gates from pumps.
+"""
 
 import argparse
 import math
@@ -19,7 +22,7 @@ from recording import Recording, Verdicts, get_record_key
 MAX_STALL_DETECTION_S = 9
 HEARTBEAT_TIMEOUT_S = 60
 SENSOR_NOISE_M = 0.01
-# The 11 minutes of docs/status.md, and two for the last status to arrive.
+# The 11 minutes of docs/control-room.md, and two for the last status to arrive.
 MAX_SILENCE_S = 780
 
 

@@ -2,7 +2,14 @@
 """Runs one machine of a cluster with its clients and its share of the faults.
 
 Give every machine the same arguments but for --host-index. Unknown options go to `stormmesh cluster`.
-After a power loss, the same command continues.
+After a power loss, the same command continues. For example, on the first of three or more machines:
+
+    run_machine.py city/heavy.toml --hosts hosts --host-index 0 --speed 60 --out m0 --history m0.jsonl
+        --rounds kill_sites+pause_historian+kill_machine erase_sites+kill_plant
+
+FAULT_NAMES in fault_rounds.py lists the faults. Afterwards, with every machine's files:
+
+    stormmesh audit m0 m1 m2 && check_histories.py city/heavy.toml m?.jsonl
 """
 
 import argparse
@@ -26,7 +33,8 @@ def parse_round(text: str) -> list[str]:
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False,
+                                     formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("scenario", type=Path, help="a TOML file with a sites.csv beside it")
     parser.add_argument("--rounds", type=parse_round, nargs="+", required=True, metavar="FAULT+FAULT")
     parser.add_argument("--out", type=Path, required=True)

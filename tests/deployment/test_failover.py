@@ -1,4 +1,4 @@
-"""A deployment on PostgreSQL, set up and failed over as in docs/historian.md."""
+"""A deployment on PostgreSQL, set up and failed over as in docs/backup.md."""
 
 import contextlib
 import os

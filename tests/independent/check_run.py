@@ -2,6 +2,12 @@
 """Checks P1 to P4 on a run made with --trace, from its public outputs and input files alone.
 
 It shares no code with the product or its audit. Exit status: 0 no violation, 1 a violation, 2 unusable input.
+
+It needs a sites.csv with every max_depth_m, and pipes drawn downstream. It derives P4's exemptions from the
+true depths and its own pools, but takes each full depth from trace/limits.csv. It checks the fallback, the
+PLC's takeover, the end of loans and the alarm for a stuck sensor only under faults that name their sites.
+Rules that need timely samples fail on a machine that cannot keep up. The traces show no syncs or readings, so
+only the audit checks durability before the action, and the 60 s to open fully without a high_level alarm.
 """
 
 import argparse

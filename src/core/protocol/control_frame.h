@@ -1,4 +1,4 @@
-// The payload of a control frame; docs/mesh.md has the layout. One broadcast carries downstream state for the
+// The payload of a control frame, laid out by ControlFrameWriter. One broadcast has downstream state for the
 // sender's children, a report for its parent, and extensions, in any combination. An extension has a type and
 // a size, and a receiver skips a type that it does not know.
 //

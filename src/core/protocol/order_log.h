@@ -37,8 +37,8 @@ constexpr Record make_order_record(int64_t time_ms, const ReceivedOrder& receive
           pack_halves(high_half, order.id)};
 }
 
-// What became of an order at its site. Stored, so never renumbered. docs/order-protocol.md says which are
-// final.
+// What became of an order at its site. Stored, so never renumbered. docs/order-protocol.md says when a
+// refusal is final.
 enum class OrderOutcome : uint8_t {
   kApplied,  // The PLC holds the lockout or the override, or has executed the release.
   // The order was never applied.

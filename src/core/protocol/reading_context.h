@@ -1,4 +1,4 @@
-// P3: what an overflow record states about its reading, in its `value`. docs/log.md has the format.
+// P3: what an overflow record states about its reading, in its `value`. The .cpp file has the format.
 #pragma once
 
 #include <cstdint>

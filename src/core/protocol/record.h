@@ -1,4 +1,4 @@
-// A site's log records, and their checksummed form on its disk. docs/log.md describes the formats.
+// A site's log records, and their checksummed form on its disk. docs/log.md lists the kinds.
 #pragma once
 
 #include <cstddef>

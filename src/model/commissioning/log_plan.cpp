@@ -15,7 +15,7 @@
 namespace stormmesh {
 namespace {
 
-// Every ring holds a week cut off at these sustained rates; docs/log.md compares them with a storm's.
+// Every ring holds a week cut off at these sustained rates; a busy site logs 1,000 records in a storm.
 constexpr uint32_t kWeekMinutes = 7 * 24 * 60;
 constexpr uint32_t kBaseRecordCount = 1024;
 constexpr uint32_t kMinRecordsPerActuator = kWeekMinutes;     // A command and its outcome every 2 minutes.

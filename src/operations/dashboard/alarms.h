@@ -1,4 +1,4 @@
-// The control room's alarms: one for each cause, with a priority and a state. docs/control-room.md lists
+// The control room's alarms: one for each cause, with a priority and a state. docs/alarms.md lists
 // them.
 #pragma once
 

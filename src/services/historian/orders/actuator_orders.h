@@ -1,5 +1,5 @@
 // The states of one actuator's orders, as its site's log shows them, and which of them are to be sent.
-// docs/order-protocol.md has the state diagram.
+// docs/orders.md has the state diagram.
 #pragma once
 
 #include <compare>

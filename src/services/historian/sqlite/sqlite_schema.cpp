@@ -1,3 +1,21 @@
+// The tables of both stores, besides those that docs/historian.md describes for users:
+//
+//   record_rows, runs, run_summaries   The records. In SQLite, `runs` holds their keys; see record_runs.h.
+//   held_records                       Committed records that wait for an earlier one, outside the view.
+//   level_rows, thinned_levels         The levels in millimetres and percent, and how far they are thinned.
+//   statuses, status_history           Each site's latest status, and two days of them, in encoded blocks.
+//   order_reports                      What each PLC last showed.
+//   sites, actuators, totalisers,      The names, and each totaliser's known volume. A site or asset may be
+//     kinds, details                   added or retired, but never renumbered.
+//   meter_ledgers, meter_checkpoints   Each totaliser's MeterLedger, now and once a week.
+//   replicated_keys                    Each site's last key that is not provisional.
+//   announced_epochs, clock_steps      Each site's newest boot, and the steps of its clock between boots.
+//   store_state, backup_keys           The deployment's id, the commit count, and the last backup's records.
+//   damaged_keys, damage_reports       The records that await repair, and where the next start must repair.
+//   unverified_rows                    The keys of the records and levels that have had no checksum.
+//   heartbeat, lacking_sites           The time of the last commit, and what the historian still lacks.
+//
+// PostgreSQL stores names and authors as `bytea`, so that no byte in a log can fail a commit.
 #include "services/historian/sqlite/sqlite_schema.h"
 
 #include <fmt/format.h>

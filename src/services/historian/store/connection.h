@@ -15,7 +15,7 @@
 
 namespace stormmesh {
 
-// Both stores have the tables of this version. docs/historian.md describes them.
+// Both stores have the tables of this version. sqlite_schema.cpp describes them.
 inline constexpr int kSchemaVersion = 7;
 // The first in which every table has checksums, and SQLite's commits have a marker.
 inline constexpr int kFirstCheckedSchemaVersion = 6;

@@ -1,4 +1,4 @@
-// The alarms about the history itself, in the table `store_alarms`. docs/historian.md says what to do about
+// The alarms about the history itself, in the table `store_alarms`. docs/alarms.md says what to do about
 // each.
 #pragma once
 
