@@ -2,7 +2,7 @@
 
 **Problem.** With one year of 2,400 sites, a start took 51 s, `revoke` stopped commits for 94 s, one damaged record for 7 minutes, and a dry year took 7 GB.
 The targets for five years are a start under 5 s, no pause over 2 s, `/api/state` within 100 ms at p99, a month's report under 10 s, and 2 GB a year.
-[The manual](../docs/long-history.md#figures) has the results. All were measured at a load average of 120 to 200, and only the size meets its target in every run.
+[The manual](../docs/historian.md#figures) has the results. All were measured at a load average of 120 to 200, and only the size meets its target in every run.
 
 ## Idle readings
 

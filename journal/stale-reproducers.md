@@ -7,7 +7,7 @@ Of 126 scripts for fixed bugs, 28 stopped before their trigger, so they proved n
 | scripts | what they assumed | change to the copy |
 | --- | --- | --- |
 | 20 | control block version 1, whose site now runs in shadow mode | their PLC runs `plc_program.py`, with the stamp of `--test-plc` |
-| 5 | that a river's meter may rise far below the crest, which is now [unknown](../docs/meters.md#a-meter-that-counts-without-a-spill) | the level first rises to 0.1 m below the crest |
+| 5 | that a river's meter may rise far below the crest, which is now [unknown](../docs/meters.md#checks-against-the-level) | the level first rises to 0.1 m below the crest |
 | 1 | that an unconfirmed override ends as `expired` | `unknown` is accepted, as in `release_of_expired_override` |
 | 2 | the programs of 12c0ac0 | none |
 
