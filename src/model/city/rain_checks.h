@@ -1,4 +1,4 @@
-// Recognises missing data in a gauge's record, in any format. docs/input.md states the rules.
+// Recognises missing data in a gauge's record, in any format. docs/input.md summarises the rules.
 #pragma once
 
 #include <cstddef>

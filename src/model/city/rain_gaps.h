@@ -1,5 +1,5 @@
 // A value of rain.csv holds until the next row. This finds the rows whose author may not have meant that.
-// docs/input.md states the rules.
+// docs/input.md summarises the rules.
 #pragma once
 
 #include <optional>

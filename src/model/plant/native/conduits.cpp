@@ -1,3 +1,16 @@
+// A conduit's flow Q follows the momentum equation, with implicit friction, losses and convection:
+//
+//   Q' + dt r Q'|Q'| = Q + dt g A (H1 - H2) / L
+//   r = g n^2 / (A R^(4/3)) + (K1 / A1 + K2 / A2 + K / A) / (2 L) + w (A1 - A2) / (A^2 L)
+//
+// A and R are those of the middle section, and move to the entry's as the Froude number goes from 0.5 to 1.
+// Over that range w falls from 1 to 0; INERTIAL_DAMPING NONE holds it at 1, and FULL at 0. As in SWMM, a
+// surcharged end counts as just full in the middle section, except under SURCHARGE_METHOD SLOT.
+//
+// The middle store holds half of the conduit's length, and each node a quarter. A conduit with a flap gate or
+// an outfall has no middle store. Three measures keep a step stable: links see each depth extrapolated by one
+// step, a link between small nodes takes only part of its change of flow, and a conduit that a wave crosses
+// within a step is lengthened with its friction unchanged. kernels/conduit_kernel.h computes the step.
 #include "model/plant/native/conduits.h"
 
 #include <algorithm>

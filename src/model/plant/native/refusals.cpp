@@ -12,7 +12,7 @@
 namespace stormmesh::native {
 namespace {
 
-// Each is far beyond any sewer; docs/plant.md lists them.
+// Each is far beyond any sewer.
 constexpr double kMaxHeightM = 1e5;
 constexpr double kMinSectionM = 1e-4;
 constexpr double kMaxSectionM = 1e4;

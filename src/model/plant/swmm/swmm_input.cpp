@@ -1,3 +1,15 @@
+// docs/swmm.md lists the edits that change the physics. These are the others:
+// - The scenario's end time, and rain.csv as time series with the monthly factors applied. Rain that changes
+//   more often than every 10 s becomes means over 10 s. USE RUNOFF and USE RDII are then dropped.
+// - The model's own gauges as time series, if they have a rain file, a monthly factor or a removed flag. SWMM
+//   would leave the first readings unscaled, drop rows that it cannot parse, and let flags fall as rain.
+// - An empty unit hydrograph for a gauge that only a rule uses.
+// - Copies of the hot start and RDII files with the assets that conduit gates, splits and stand-ins add.
+// - Saved runoff and RDII end with the scenario in the longer runs of a verdict on harm, where a later storm
+//   would count as stored water.
+// - A warm-up is a first run, joined by a hot start file; see warm_up_input.h.
+// - Drivable links lose their start and stop depths and rule actions, which would override every command.
+// - Paths become absolute, THREADS is 1, and SAVE files, LID reports, map and vendor sections are dropped.
 #include "model/plant/swmm/swmm_input.h"
 
 #include <fmt/chrono.h>

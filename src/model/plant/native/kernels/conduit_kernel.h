@@ -1,4 +1,4 @@
-// One step of the conduits: momentum, and the middle stores. docs/plant.md has the method.
+// One step of the conduits: momentum, and the middle stores. ../conduits.cpp has the equation.
 // Depths are fractions of the full depth ("fillings"), and areas fractions of the full area.
 #pragma once
 
