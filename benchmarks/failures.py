@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Measures the part of the fault-free saving that `mesh` keeps under each failure.
 
-docs/islands.md describes the failures. Sites must be named as in a generated city: INLET, I... for the
+docs/savings.md describes the failures. Sites must be named as in a generated city: INLET, I... for the
 interceptor, and R... for the regulators.
 """
 import argparse

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Measures the spill that `mesh` saves at its defaults, and the flooding that it adds.
 
-docs/rain-permits.md describes the workloads.
+docs/savings.md describes the workloads.
 """
 import argparse
 import itertools

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Compares a mesh that wakes into a storm with one that never rests, with and without failures.
 
-docs/rest.md describes the workloads.
+docs/savings.md describes the workloads.
 """
 import argparse
 import itertools

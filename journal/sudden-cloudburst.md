@@ -38,7 +38,7 @@ On 23 cities (seeds 90000 to 90022), each cell has those that add flooding and t
 
 Lowering a site's depth before leaving it to the model was not tried again, since the first table shows that it keeps most of the harm.
 
-**Cost.** Most of the saving: see [control](../docs/control.md#results). Commissioning simulates 3 h more for each round of the trial.
+**Cost.** Most of the saving: see [control](../docs/savings.md). Commissioning simulates 3 h more for each round of the trial.
 
 **Tests.** `StorageTrial` and `test_a_cloudburst_after_moderate_rain_floods_no_street`. `steep/60/60010` still adds 2.4 m3 against a limit of 1.6, and stays in `test_known_harm`.
 So does the worst unseen city, `retrofit-town/60/91044`, which adds 107 m3, and none with a design storm of 85 mm/h.

@@ -1,4 +1,4 @@
-"""Expected failures, for the README's known issues of studies and of the native plant.
+"""Expected failures, for docs/known-issues.md.
 
 Each `assert` is a bound that holds today, so that the bug cannot grow unseen.
 """

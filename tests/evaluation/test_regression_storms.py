@@ -172,7 +172,7 @@ def test_a_storm_above_the_design_storm_floods_no_street(tmp_path: Path) -> None
                               control=NO_PERMITS) == {}
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="docs/control.md, Limits")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="docs/known-issues.md")
 @pytest.mark.parametrize("name, changes, bounds", [
     ("offline-tanks/60/60020/extreme", {}, {"flooding": 20}),
     ("standard/60/90000/extreme", {"rain_mm_per_h": SUDDEN_STORM_MM_PER_H, "control": DEFAULTS},
@@ -191,7 +191,7 @@ def test_known_harm(tmp_path, name, changes, bounds):
 
 
 # One run's flooding scatters from 11 to 17 m3, so the mean has a tighter bound.
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="docs/control.md, Limits")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="docs/known-issues.md")
 def test_known_harm_of_a_step_without_permits(tmp_path: Path) -> None:
     runs = [find_failed_checks(tmp_path, "old-town/60/940016/extreme", rain_mm_per_h=SUDDEN_STORM_MM_PER_H,
                                control=NO_PERMITS, seed_offset=offset) for offset in range(8)]
@@ -203,7 +203,7 @@ def test_known_harm_of_a_step_without_permits(tmp_path: Path) -> None:
 
 
 # A third of the radio seeds flood 3 to 12 m3, where a nearly shut gate meets the surge.
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="docs/control.md, Limits")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="docs/known-issues.md")
 def test_known_harm_of_a_delayed_step_without_permits(tmp_path: Path) -> None:
     runs = [find_failed_checks(tmp_path, "old-town/60/830016/extreme", rain_mm_per_h=DELAYED_STORM_MM_PER_H,
                                control=NO_PERMITS, seed_offset=offset) for offset in range(12)]
@@ -224,7 +224,7 @@ def test_a_gate_whose_reach_one_pump_fills_trips_no_float(tmp_path: Path) -> Non
 
 
 # Each depends on the phase of a pump's cycle, and so comes and goes with the timing of the radio.
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="docs/control.md, Limits")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="docs/known-issues.md")
 def test_known_harm_of_pump_cycles(tmp_path: Path) -> None:
     """It counts as fixed only once neither town has it."""
     harms = {}
