@@ -17,7 +17,9 @@ namespace stormmesh::test {
 namespace {
 
 using testing::ElementsAre;
+using testing::EndsWith;
 using testing::HasSubstr;
+using testing::StartsWith;
 using testing::ThrowsMessage;
 
 constexpr int64_t kMinuteMs = 60'000;
@@ -44,7 +46,8 @@ class PeriodReport : public testing::Test {
   }
 
   void log_reading(SpillPhase phase, int64_t delay_ms = 0) {
-    log_record(make_overflow_record(now_ms + clock_lead_ms + delay_ms, 0, phase, total_ml));
+    last_reading_ms = now_ms + clock_lead_ms + delay_ms;
+    log_record(make_overflow_record(last_reading_ms, 0, phase, total_ml));
   }
 
   // Whole minutes. A spill starts and stops at a full minute.
@@ -94,6 +97,7 @@ class PeriodReport : public testing::Test {
   int64_t now_ms = 0;
   int64_t clock_lead_ms = 0;
   int64_t total_ml = 0;
+  int64_t last_reading_ms = 0;
   RainCoverage rain_coverage = RainCoverage::kComplete;
 
  private:
@@ -163,6 +167,38 @@ TEST_F(PeriodReport, APeriodInsideAnOutageIsUnknownAndNotFreeOfSpills) {
   EXPECT_EQ(read_outfall({5 * kDayMs, 15 * kDayMs}).coverage_fraction, 0.5);
 }
 
+// 10 L/s for an hour before the outage and an hour after it, and 500 m3 at some time within it.
+TEST_F(PeriodReport, AnOutageAcrossAnEdgeGivesNeitherPeriodAShareOfItsVolume) {
+  log_until(10 * kDayMs - kHourMs);
+  log_until(10 * kDayMs, 10);
+  now_ms = 13 * kDayMs;
+  total_ml += 500'000'000;
+  log_boot();
+  log_until(now_ms + kHourMs, 10);
+  log_until(30 * kDayMs);
+  commit_log();
+  EXPECT_THAT(read_return_row({9 * kDayMs, 11 * kDayMs}),
+              StartsWith("1,3600,1,1,0,36.000000,0.000000,50.0,false,"));
+  EXPECT_THAT(read_return_row({11 * kDayMs, 12 * kDayMs}), StartsWith(",,,,,,0.000000,0.0,false,"));
+  EXPECT_THAT(read_return_row({12 * kDayMs, 14 * kDayMs}),
+              StartsWith("1,3600,0,0,1,36.000000,500.000000,50.0,false,"));
+  EXPECT_THAT(read_return_row({9 * kDayMs, 14 * kDayMs}), HasSubstr(",572.000000,0.000000,40.0,true,"));
+}
+
+TEST_F(PeriodReport, RainThatIsCountedLateBelongsOnlyToAPeriodWithTheWholeOutage) {
+  log_until(2 * kDayMs - 3 * kHourMs);
+  rain_coverage = RainCoverage::kNoReading;
+  log_until(2 * kDayMs + 3 * kHourMs);
+  rain_coverage = RainCoverage::kPartial;
+  log_until(now_ms + kMinuteMs, 0, 9000);
+  rain_coverage = RainCoverage::kComplete;
+  log_until(5 * kDayMs);
+  commit_log();
+  EXPECT_THAT(read_return_row({kDayMs, 2 * kDayMs}), EndsWith(",0.00,87.5\n"));
+  EXPECT_THAT(read_return_row({2 * kDayMs, 3 * kDayMs}), EndsWith(",0.00,87.4\n"));
+  EXPECT_THAT(read_return_row({kDayMs, 3 * kDayMs}), EndsWith(",9.00,87.4\n"));
+}
+
 TEST_F(PeriodReport, ASpillUnderAClockThatWasAYearAheadStaysInItsMonth) {
   log_until(40 * kDayMs);
   clock_lead_ms = 365 * kDayMs;
@@ -230,6 +266,7 @@ class RandomPeriods : public PeriodReport, public testing::WithParamInterface<in
 TEST_P(RandomPeriods, AddUpToTheWholeHistory) {
   std::mt19937 random(GetParam());
   std::vector<int64_t> edges_ms{0};
+  std::vector<TimeRange> wet_outages;
   while (now_ms < 150 * kDayMs) {
     const int64_t end_ms = now_ms + (1 + random() % (1 << random() % 15)) * kMinuteMs;
     if (random() % 6 == 0) {
@@ -237,8 +274,12 @@ TEST_P(RandomPeriods, AddUpToTheWholeHistory) {
           random() % 2 == 0 ? end_ms : now_ms + 1000 + random() % (end_ms - now_ms - 1000) / 1000 * 1000);
     }
     if (const uint32_t event = random() % 12; event < 2) {
-      now_ms = end_ms;
+      const int64_t previous_ml = total_ml;
       total_ml = event == 0 && GetParam() % 2 == 0 ? 0 : total_ml + random() % 2 * 1'000'000;
+      if (total_ml > previous_ml) {
+        wet_outages.push_back({last_reading_ms, end_ms});
+      }
+      now_ms = end_ms;
       log_boot();
     } else {
       log_until(end_ms, event < 5 ? 1 + random() % 20 : 0, event % 3 == 0 ? 1 : 0);
@@ -261,14 +302,41 @@ TEST_P(RandomPeriods, AddUpToTheWholeHistory) {
     }
   };
   std::array<int64_t, 6> whole{};
-  std::array<int64_t, 6> sums{};
   add_figures({0, now_ms}, whole);
-  for (size_t index = 1; index < edges_ms.size(); ++index) {
-    add_figures({edges_ms[index - 1], edges_ms[index]}, sums);
-  }
   EXPECT_EQ(whole[0], HistorianReader(store.location).read_spill_totals()[0][0]);
   EXPECT_GT(whole[2], 10);
-  EXPECT_EQ(sums, whole);
+  const auto sum_periods = [&] {
+    std::array<int64_t, 6> sums{};
+    for (size_t index = 1; index < edges_ms.size(); ++index) {
+      add_figures({edges_ms[index - 1], edges_ms[index]}, sums);
+    }
+    return sums;
+  };
+  const std::array<int64_t, 6> split_sums = sum_periods();
+
+  // An edge within an outage of over 70 s makes its 1 m3 suspect, and takes its time out of the duration.
+  std::array<int64_t, 6> expected = whole;
+  const std::vector<Spill> spills = read_outfall({0, now_ms}).spills;
+  for (const TimeRange outage : wet_outages) {
+    const auto is_inside = [&](int64_t edge_ms) {
+      return edge_ms > outage.from_ms && edge_ms < outage.to_ms;
+    };
+    // A later reset may have made it suspect already.
+    const bool is_measured = std::ranges::any_of(spills, [&](const Spill& spill) {
+      return spill.start_ms < outage.to_ms && spill.end_ms >= outage.to_ms;
+    });
+    if (is_measured && outage.to_ms - outage.from_ms > 70'000 && std::erase_if(edges_ms, is_inside) > 0) {
+      expected[0] -= 1'000'000;
+      expected[1] -= outage.to_ms - outage.from_ms;
+      expected[3] += 1'000'000;
+    }
+  }
+  for (const size_t index : {0, 1, 3, 4}) {
+    EXPECT_EQ(split_sums[index], expected[index]) << index;
+  }
+  EXPECT_LE(split_sums[2], whole[2]);
+  EXPECT_GE(split_sums[5], whole[5]);
+  EXPECT_EQ(sum_periods(), whole);
 }
 
 INSTANTIATE_TEST_SUITE_P(, RandomPeriods, testing::Values(0, 1, 34));

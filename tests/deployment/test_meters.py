@@ -5,7 +5,7 @@ import csv
 import json
 import shutil
 import sqlite3
-from datetime import datetime, timedelta
+from datetime import datetime, timedelta, timezone
 
 import pytest
 
@@ -59,6 +59,31 @@ def test_an_implausible_step_is_an_alarm_and_unknown_everywhere(pilot, fetch_das
     state = json.loads(fetch_dashboard("/api/state"))
     assert [(spill["total_ml"], spill["has_unknown_volume"]) for spill in state["spills"]] == [(10**7, True)]
     assert "meter_fault" in [alarm["alarm"] for alarm in state["alarms"]]
+
+
+def test_a_period_that_ends_or_begins_in_an_outage_gets_no_share_of_its_volume(pilot):
+    plc = start_site(pilot)
+    pilot.add_spill("R2", 1000)
+    wait_until(lambda: pilot.query("SELECT 1 FROM records WHERE kind = 'overflow' AND reason = 'stop'"))
+    pilot.kill_program("R2")
+    [(killed_ms,)] = pilot.query("SELECT time_ms FROM heartbeat")
+    edge_s = killed_ms // 1000 + 240
+    wait_until(lambda: pilot.query("SELECT 1 FROM heartbeat WHERE time_ms > ?", 1000 * edge_s + 60_000))
+    plc.total_litres += 3000
+    pilot.start_program("R2")
+    wait_until(lambda: pilot.sum_spill_ml("R2") == 4_000_000)
+
+    def read_return(*arguments):
+        pilot.run_command("report", *arguments)
+        with open(pilot.deployment / "return.csv") as file:
+            row = next(row for row in csv.DictReader(file) if row["outfall"] == "CSO_R2")
+        return float(row["volume_m3"] or 0), float(row["suspect_volume_m3"]), row["complete"]
+
+    start_unix_s = pilot.read_config("historian")["program"]["calendar"]["start_unix_s"]
+    edge = f"{datetime.fromtimestamp(start_unix_s + edge_s, timezone.utc):%FT%TZ}"
+    assert read_return("--to", edge) == (1, 0, "false")
+    assert read_return("--from", edge) == (0, 3, "false")
+    assert read_return()[:2] == (4, 0)
 
 
 def test_what_a_meter_counts_under_its_fault_bit_or_across_a_reset_is_suspect(pilot):

@@ -110,12 +110,15 @@ void DeploymentHistory::classify_weather(std::span<OutfallSpills> outfalls) cons
   const std::vector<GaugeRain> gauges = spills.empty() ? std::vector<GaugeRain>{} : read_rain(extent);
   for (Spill* spill : spills) {
     const TimeRange window{spill->start_ms - kRainLookbackMs, spill->end_ms};
+    bool may_have_rained = false;
     for (const GaugeRain& gauge : gauges) {
-      spill->rain_mm = std::max(spill->rain_mm.value_or(0), gauge.sum_rain(window).depth_mm);
+      const RainTotal rain = gauge.sum_rain(window);
+      spill->rain_mm = std::max(spill->rain_mm.value_or(0), rain.depth_mm);
+      may_have_rained |= rain.depth_mm + rain.undated_mm > kMaxDryRainMm;
     }
     if (spill->rain_mm > kMaxDryRainMm) {
       spill->is_dry_weather = false;
-    } else if (is_rain_observed(gauges, window)) {
+    } else if (!may_have_rained && is_rain_observed(gauges, window)) {
       spill->is_dry_weather = true;
     }
   }

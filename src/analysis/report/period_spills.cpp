@@ -24,7 +24,10 @@ void shift_times(OutfallSpills& outfall, int64_t offset_ms) {
   if (outfall.unknown_from_ms) {
     *outfall.unknown_from_ms += offset_ms;
   }
-  outfall.provisional_from_ms += outfall.provisional_from_ms != INT64_MAX ? offset_ms : 0;
+  for (int64_t* time_ms :
+       {&outfall.provisional_from_ms, &outfall.dated_period.from_ms, &outfall.dated_period.to_ms}) {
+    *time_ms += *time_ms != INT64_MIN && *time_ms != INT64_MAX ? offset_ms : 0;
+  }
 }
 
 // The site's readings of `total`, and its shutdowns. It takes all between the first and the last in
@@ -151,17 +154,18 @@ OutfallSpills read_outfall_spills(const SpillSource& source, const std::string& 
 }
 
 void clip_spills(OutfallSpills& outfall, TimeRange period, int64_t origin_ms) {
-  const auto clip_rows = [&](auto& rows) {
+  const auto clip_rows = [](auto& rows, TimeRange range) {
     std::erase_if(rows, [&](const auto& row) {
-      return row.start_ms >= period.to_ms || (row.end_ms <= period.from_ms && row.start_ms < period.from_ms);
+      return range.from_ms >= range.to_ms || row.start_ms >= range.to_ms ||
+             (row.end_ms <= range.from_ms && row.start_ms < range.from_ms);
     });
     for (auto& row : rows) {
-      row.start_ms = period.clamp_ms(row.start_ms);
-      row.end_ms = period.clamp_ms(row.end_ms);
+      row.start_ms = range.clamp_ms(row.start_ms);
+      row.end_ms = range.clamp_ms(row.end_ms);
     }
   };
-  clip_rows(outfall.spills);
-  clip_rows(outfall.unknown_intervals);
+  clip_rows(outfall.spills, outfall.dated_period);
+  clip_rows(outfall.unknown_intervals, period);
   if (outfall.unknown_from_ms) {
     outfall.unknown_from_ms = *outfall.unknown_from_ms < period.to_ms
                                   ? std::optional(period.clamp_ms(*outfall.unknown_from_ms))

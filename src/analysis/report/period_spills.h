@@ -1,4 +1,5 @@
-// One outfall's spills in a period of a deployment. The periods of a partition add up to the whole history.
+// One outfall's spills in a period of a deployment. The periods of a partition add up to the whole history,
+// but for an outage across an edge: see OutfallSpills::dated_period.
 #pragma once
 
 #include <span>

@@ -36,7 +36,7 @@ GaugeInterval clip_interval(const GaugeInterval& interval, TimeRange period) {
           overlap_ms == length_ms
               ? interval.depth_mm
               : interval.depth_mm * static_cast<double>(overlap_ms) / static_cast<double>(length_ms),
-          interval.is_complete};
+          interval.is_complete, interval.outage};
 }
 
 }  // namespace
@@ -53,7 +53,9 @@ RainTotal GaugeRain::sum_rain(TimeRange period) const {
   RainTotal total;
   for (const GaugeInterval& interval : select_intervals(period)) {
     const GaugeInterval part = clip_interval(interval, period);
-    total.depth_mm += part.depth_mm;
+    const bool is_dated =
+        !part.outage || (part.outage->from_ms >= period.from_ms && part.outage->to_ms <= period.to_ms);
+    (is_dated ? total.depth_mm : total.undated_mm) += part.depth_mm;
     total.complete_ms += part.is_complete ? part.end_ms - part.start_ms : 0;
   }
   return total;
@@ -63,12 +65,22 @@ std::vector<GaugeRain> read_recorded_rain(Database& database, TimeRange period) 
   const TimeRange context{period.from_ms - kDayLengthMs, period.to_ms + kDayLengthMs};
   std::vector<GaugeRain> gauges;
   std::optional<Record> previous;
+  int64_t last_reading_ms = INT64_MIN;
   database.scan_records({.kind = RecordKind::kRain, .period = context}, [&](const StoredRecord& stored) {
     if (gauges.empty() || gauges.back().site != stored.site) {
       gauges.push_back({stored.site});
       previous.reset();
+      last_reading_ms = INT64_MIN;
     }
     append_intervals(previous, stored.record, context.from_ms, gauges.back().intervals);
+    if (GaugeInterval& interval = gauges.back().intervals.back();
+        !interval.is_complete && previous && previous->key.epoch == stored.record.key.epoch &&
+        last_reading_ms < interval.end_ms - 2 * kTipPeriodMs) {
+      interval.outage = {last_reading_ms, interval.end_ms};
+    }
+    if (RainCoverage{stored.record.detail} != RainCoverage::kNoReading) {
+      last_reading_ms = stored.record.time_ms;
+    }
     previous = stored.record;
   });
   for (GaugeRain& gauge : gauges) {

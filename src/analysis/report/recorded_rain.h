@@ -16,11 +16,14 @@ struct GaugeInterval {
   int64_t end_ms = 0;
   double depth_mm = 0;
   bool is_complete = false;  // Otherwise `depth_mm` is a lower bound.
+  std::optional<TimeRange>
+      outage;  // Set if the rain was counted late, and may have fallen at any time in this.
 };
 
 struct RainTotal {
   double depth_mm = 0;
   int64_t complete_ms = 0;
+  double undated_mm = 0;  // Of outages that cross an end of the period. It is no part of `depth_mm`.
 };
 
 struct GaugeRain {

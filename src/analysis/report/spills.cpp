@@ -131,7 +131,8 @@ void insert_interval(UnknownInterval added, std::vector<UnknownInterval>& interv
   const auto first = std::ranges::lower_bound(intervals, added.start_ms, {}, &UnknownInterval::end_ms);
   auto last = first;
   for (; last != intervals.end() && last->start_ms <= added.end_ms; ++last) {
-    added = {std::min(added.start_ms, last->start_ms), std::max(added.end_ms, last->end_ms)};
+    added = {std::min(added.start_ms, last->start_ms), std::max(added.end_ms, last->end_ms),
+             added.suspect_ml + last->suspect_ml};
   }
   intervals.insert(intervals.erase(first, last), added);
 }
@@ -164,6 +165,8 @@ class SpillBuilder {
 
   int64_t get_time_ms() const { return previous_ms_; }
   int64_t get_monitored_ms() const { return monitored_ms_; }
+  // The outages that cross an end of the period. Each has its volume if it ends in the period.
+  std::span<const UnknownInterval> get_split_outages() const { return split_outages_; }
 
   void add_reading(const StoredRecord& stored, int64_t time_ms, int64_t end_ms) {
     const Record& reading = stored.record;
@@ -226,11 +229,15 @@ class SpillBuilder {
   // Call after the last reading.
   void count_last_spill() {
     for (const Discharge& discharge : select_counted_discharges(discharges_, max_pause_ms_)) {
-      count_discharge(discharge.start_ms, discharge.end_ms);
+      count_discharge(discharge.start_ms, discharge.end_ms, !is_split_outage(discharge));
     }
     for (const Discharge& discharge : discharges_) {
-      outfall_.spills.back().volume_ml += apportion_to_period(discharge.volume_ml, discharge);
-      outfall_.spills.back().skipped_ms += apportion_to_period(discharge.skipped_ms, discharge);
+      if (is_split_outage(discharge)) {
+        add_split_outage(discharge);
+      } else {
+        outfall_.spills.back().volume_ml += apportion_to_period(discharge.volume_ml, discharge);
+        outfall_.spills.back().skipped_ms += apportion_to_period(discharge.skipped_ms, discharge);
+      }
     }
     discharges_.clear();
   }
@@ -253,12 +260,34 @@ class SpillBuilder {
     return std::max(spill.start_ms, std::min(time_ms, spill.end_ms - 1));
   }
 
-  // A block of the 12/24 rule counts in the period of its first discharge.
-  void count_discharge(int64_t start_ms, int64_t end_ms) {
+  TimeRange get_discharge_range(const Discharge& discharge) const {
+    const int64_t start_ms = clamp_to_last_spill(discharge.start_ms);
+    return {start_ms, std::max(start_ms + 1, std::min(discharge.end_ms, outfall_.spills.back().end_ms))};
+  }
+
+  // Whether no reading shows on which side of an end of the period the water spilled.
+  bool is_split_outage(const Discharge& discharge) const {
+    const auto [start_ms, end_ms] = get_discharge_range(discharge);
+    const int64_t overlap_ms = period_.compute_overlap_ms(start_ms, end_ms);
+    return !discharge.is_watched && end_ms - start_ms > kSpillReadingPeriodMs + kReadingSlackMs &&
+           overlap_ms > 0 && overlap_ms < end_ms - start_ms;
+  }
+
+  void add_split_outage(const Discharge& discharge) {
+    const auto [start_ms, end_ms] = get_discharge_range(discharge);
+    TimeRange& dated = outfall_.dated_period;
+    dated.from_ms = start_ms < period_.from_ms ? end_ms : dated.from_ms;
+    dated.to_ms = end_ms > period_.to_ms ? start_ms : dated.to_ms;
+    split_outages_.push_back({start_ms, end_ms, end_ms <= period_.to_ms ? discharge.volume_ml : 0});
+  }
+
+  // A block of the 12/24 rule counts in the period of its first discharge, if that `is_dated`.
+  void count_discharge(int64_t start_ms, int64_t end_ms, bool is_dated = true) {
     for (const int64_t edge_ms : {period_.from_ms, period_.to_ms, INT64_MAX}) {
       if (edge_ms > start_ms) {
         const int count = counter_.count_discharge(start_ms, std::min(edge_ms, end_ms));
-        outfall_.spills.back().count_12_24 += period_.contains(clamp_to_last_spill(start_ms)) ? count : 0;
+        outfall_.spills.back().count_12_24 +=
+            is_dated && period_.contains(clamp_to_last_spill(start_ms)) ? count : 0;
         if (edge_ms >= end_ms) {
           return;
         }
@@ -269,8 +298,9 @@ class SpillBuilder {
 
   // The period's share of `amount` at an even flow, rounded so that the shares of all periods add up.
   int64_t apportion_to_period(int64_t amount, const Discharge& discharge) const {
-    const int64_t start_ms = clamp_to_last_spill(discharge.start_ms);
-    const int64_t end_ms = std::max(start_ms + 1, std::min(discharge.end_ms, outfall_.spills.back().end_ms));
+    const TimeRange range = get_discharge_range(discharge);
+    const int64_t start_ms = range.from_ms;
+    const int64_t end_ms = range.to_ms;
     const auto sum_until = [&](int64_t time_ms) {
       const int64_t elapsed_ms = std::clamp(time_ms, start_ms, end_ms) - start_ms;
       return elapsed_ms == end_ms - start_ms
@@ -378,7 +408,8 @@ class SpillBuilder {
   const BootClockSteps& clock_steps_ms_;
   int64_t max_pause_ms_;
   SpillCounter counter_;
-  std::vector<Discharge> discharges_;                                           // Of the last spill.
+  std::vector<Discharge> discharges_;  // Of the last spill.
+  std::vector<UnknownInterval> split_outages_;
   StoredRecord previous_{0, make_overflow_record(0, 0, SpillPhase::kIdle, 0)};  // Epochs start at 1.
   int64_t previous_ms_;
   int64_t read_ms_ = previous_ms_;  // The same, but a stop vouches only for the sample before it.
@@ -451,7 +482,7 @@ OutfallSpills SpillFinder::finish_deployment(bool is_current, TimeRange period) 
 }
 
 OutfallSpills SpillFinder::build_spills(int64_t max_time_ms, bool counts_from_start, TimeRange period) const {
-  OutfallSpills outfall{name_};
+  OutfallSpills outfall{.name = name_, .dated_period = period};
   const std::vector<DatedReading> all_readings = merge_site_logs(readings_, max_time_ms);
   std::vector<DatedReading> readings = all_readings;
   const std::vector<UnknownInterval> shared_intervals = remove_shared_readings(readings);
@@ -475,6 +506,9 @@ OutfallSpills SpillFinder::build_spills(int64_t max_time_ms, bool counts_from_st
   for (const auto& [start_ms, end_ms, suspect_ml] : shared_intervals) {
     insert_interval({std::min(start_ms, duration_ms_), std::min(end_ms, duration_ms_)},
                     outfall.unknown_intervals);
+  }
+  for (const UnknownInterval& outage : builder.get_split_outages()) {
+    insert_interval(outage, outfall.unknown_intervals);
   }
   add_suspect_volumes(all_readings, period, outfall.unknown_intervals);
   outfall.coverage_fraction = static_cast<double>(builder.get_monitored_ms()) /

@@ -49,6 +49,9 @@ struct OutfallSpills {
   std::vector<UnknownInterval> unknown_intervals;
   int64_t provisional_from_ms =
       INT64_MAX;  // What ends at or after this rests on a record that has no replica.
+  // The period without each outage that crosses an end of it, and in which water has spilled at an unknown
+  // time. Nothing outside it counts as a spill of the period.
+  TimeRange dated_period;
 };
 
 // By site and epoch.
