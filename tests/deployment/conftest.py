@@ -27,6 +27,7 @@ SPEED = 50
 FIRST_CLOCK_EPOCH = 1_000_000
 # Process ids have 22 bits.
 HOST = ".".join(map(str, (0x7F800000 + os.getpid()).to_bytes(4, "big")))
+OWN_STORE = ("--store", "historian.sqlite")  # For `restore`.
 GATE_SITES = ["R2", "N3", "R6", "N7"]
 
 

@@ -3,13 +3,14 @@
 import contextlib
 import json
 import shutil
+import re
 import sqlite3
 import subprocess
 import time
 
 from analysis.dashboard import start_watcher
 from cluster.conftest import read_csv, wait_until
-from conftest import FIRST_CLOCK_EPOCH, replace_text
+from conftest import OWN_STORE, PROGRAM, FIRST_CLOCK_EPOCH, replace_text
 
 RECORD_QUERY = "SELECT site, epoch, sequence, time_ms, kind, asset, value, volume_ml, reason FROM records"
 LEVEL_QUERY = "SELECT site, time_ms, depth_m, asset, position FROM levels"
@@ -30,16 +31,31 @@ def test_p2_a_restore_after_a_disk_loss_gives_back_every_record_and_level(runnin
     assert "verified" in pilot.run_command("backup", backup)
     pilot.add_spill("R6", 200)
     records = set(pilot.query(RECORD_QUERY))
-    assert "stop that first" in pilot.run_command("restore", backup, expected_status=2)
+    assert "stop that first" in pilot.run_command("restore", backup, *OWN_STORE, expected_status=2)
 
     pilot.kill_program("historian")
     (pilot.deployment / "historian.sqlite").unlink()
     assert (pilot.deployment / "historian.sqlite-wal").stat().st_size > 0
-    pilot.run_command("restore", backup)
+    pilot.run_command("restore", backup, *OWN_STORE)
     pilot.start_program("historian")
     wait_until(lambda: set(pilot.query(RECORD_QUERY)) >= records)
     assert set(pilot.query(LEVEL_QUERY)) >= levels
     assert not list(pilot.deployment.glob("*malformed*"))
+
+
+def test_backup_opens_the_store_only_for_reading_and_the_historian_records_it(running_pilot):
+    pilot = running_pilot
+    backup_path, trace_path = pilot.path / "backup.sqlite", pilot.path / "trace"
+    # LeakSanitizer cannot run under ptrace, so the exit status says nothing.
+    subprocess.run(["strace", "-f", "-o", trace_path, "-e", "trace=openat", PROGRAM, "backup",
+                    pilot.deployment, backup_path], capture_output=True)
+    assert set(re.findall(r'/historian\.sqlite", (O_RD\w+)', trace_path.read_text())) == {"O_RDONLY"}
+    assert pilot.query("SELECT backup_path FROM store_state") == [(str(backup_path.resolve()),)]
+    assert pilot.query("SELECT count(DISTINCT site_id) FROM backup_keys") == [(len(pilot.list_sites()),)]
+
+    pilot.kill_program("historian")
+    assert "does not know of this backup" in pilot.run_command("backup", pilot.path / "second.sqlite")
+    assert pilot.query("SELECT backup_path FROM store_state") == [(str(backup_path.resolve()),)]
 
 
 def test_p2_a_running_deployment_moves_to_another_store(running_pilot):

@@ -6,13 +6,14 @@ import os
 import pty
 import re
 import shutil
+import sqlite3
 import subprocess
 
 import pytest
 from login_client import (Client, add_accounts, create_certificate, format_basic_credentials, get_password,
                           run_command, start_proxy, start_watch)
 
-from conftest import HOST, PROGRAM, TIMEOUT_S, replace_text, run_program, wait_until
+from conftest import HOST, OWN_STORE, PROGRAM, TIMEOUT_S, replace_text, run_program, wait_until
 
 WAIT = ("--wait-s", TIMEOUT_S / 2)
 REMOVAL_QUERY = ("SELECT removal.author, lockout.author FROM orders AS removal "
@@ -172,6 +173,69 @@ def test_a_lockout_needs_neither_the_accounts_file_nor_the_first_watch(running_p
     assert "by crew: acknowledged" in run_command("lockout", pilot.deployment, "G_R2", "--by", "crew", *WAIT)
     assert "only a lockout" in give_order(pilot.deployment, "release", "alice", status=2)
     assert accounts_path.read_text() == "{"
+
+
+def lose_historian_disk(pilot):
+    """Leaves `root.key` and the TOML files."""
+    pilot.kill_program("historian")
+    for pattern in ("accounts.json*", "historian.toml.*", "historian.sqlite*"):
+        for path in pilot.deployment.glob(pattern):
+            path.unlink()
+
+
+def test_a_backup_restores_the_accounts_after_the_loss_of_the_only_historians_disk(running_pilot):
+    pilot = running_pilot
+    record_path, backup_path = pilot.deployment / "deployment.toml", pilot.path / "backup.sqlite"
+    record_without_logins = record_path.read_text()
+    add_accounts(pilot.deployment, alice="operator", bob="operator")
+    run_command("account", "remove", pilot.deployment, "bob")
+    pilot.run_command("backup", backup_path)
+    # A backup from a directory that has lost the accounts keeps those of the file that it replaces.
+    pilot.kill_program("historian")
+    for name in ("accounts.json", "historian.toml.accounts"):
+        (pilot.deployment / name).unlink(missing_ok=True)
+    pilot.start_program("historian")
+    pilot.run_command("backup", backup_path)
+    assert b"$argon2id$" not in backup_path.read_bytes()
+
+    lose_historian_disk(pilot)
+    record_path.write_text(record_without_logins)
+    assert "not the historian's" not in pilot.run_command("restore", backup_path, *OWN_STORE)
+    assert pilot.query("SELECT name FROM sqlite_schema WHERE name LIKE '%account%'") == []
+    pilot.start_program("historian")
+    with start_watch(pilot.deployment) as url:
+        assert Client(url).send_request("/api/state")[0] == 401
+        assert Client(url).log_in("bob") == 401
+        give_order(url, "lockout", "alice")
+
+    lose_historian_disk(pilot)
+    record_path.write_text(record_without_logins)
+    with contextlib.closing(sqlite3.connect(backup_path)) as backup, backup:
+        backup.execute("UPDATE backup_accounts SET nonce = zeroblob(24)")
+    assert "is damaged" in pilot.run_command("restore", backup_path, *OWN_STORE, expected_status=2)
+    pilot.run_command("restore", backup_path, *OWN_STORE, "--skip-damaged")
+    with start_watch(pilot.deployment) as url:
+        assert Client(url).send_request("/api/state")[0] == 503
+
+
+def test_the_loss_of_every_copy_of_the_accounts_does_not_turn_logins_off(running_pilot, tmp_path):
+    pilot = running_pilot
+    copy_without_logins = shutil.copytree(pilot.deployment, tmp_path / "copy",
+                                          ignore=shutil.ignore_patterns("*.sqlite*"))
+    add_accounts(pilot.deployment, alice="operator")
+    pilot.apply_scenario()
+    lose_historian_disk(pilot)
+    pilot.start_program("historian")
+    certificate_path, key_path = create_certificate(tmp_path)
+    with start_watch(copy_without_logins, "--tls-cert", certificate_path, "--tls-key", key_path) as url:
+        assert Client(url, certificate_path).send_request("/api/state")[0] == 401
+    with start_watch(pilot.deployment) as url:
+        assert Client(url).send_request("/api/state")[0] == 503
+        assert "requires logins" in run_command("account", "list", pilot.deployment, status=2)
+        assert "acknowledged" in run_command("lockout", pilot.deployment, "G_R2", "--by", "crew", *WAIT)
+        assert "only a lockout" in give_order(pilot.deployment, "release", "crew", status=2)
+        add_accounts(pilot.deployment, crew="operator")
+        give_order(url, "release", "crew")
 
 
 def test_the_proxy_of_the_guide_makes_each_user_the_author_of_their_own_orders(running_pilot, tmp_path):

@@ -8,7 +8,7 @@ import subprocess
 import pytest
 
 from analysis.dashboard import start_watcher
-from conftest import PROGRAM, replace_text, run_program, wait_until
+from conftest import OWN_STORE, PROGRAM, replace_text, run_program, wait_until
 
 
 def test_a_file_that_the_installed_historian_does_not_use_is_not_backed_up_or_reported(running_pilot):
@@ -24,7 +24,6 @@ def test_a_file_that_the_installed_historian_does_not_use_is_not_backed_up_or_re
         wait_until(lambda: "to another file" in run_program(command, pilot.deployment, *arguments).stderr)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="README, known issues")
 def test_a_restore_reaches_an_installed_historian_with_a_relative_store(running_pilot):
     pilot = running_pilot
     pilot.run_command("backup", pilot.path / "backup.sqlite")
@@ -32,9 +31,13 @@ def test_a_restore_reaches_an_installed_historian_with_a_relative_store(running_
     installed_directory = pilot.path / "installed"
     installed_directory.mkdir()
     shutil.copy(pilot.get_config_path("historian"), installed_directory)
-    result = run_program("restore", pilot.deployment, pilot.path / "backup.sqlite")
-    if result.returncode == 0 and not (installed_directory / "historian.sqlite").exists():
-        pytest.fail(result.stdout)
+    store_path = installed_directory / "historian.sqlite"
+    assert "Give `--store" in pilot.run_command("restore", pilot.path / "backup.sqlite", expected_status=2)
+    assert not list(pilot.deployment.glob("*replaced*"))
+    pilot.run_command("restore", pilot.path / "backup.sqlite", "--store", store_path)
+    with contextlib.closing(sqlite3.connect(store_path)) as database:
+        assert database.execute("SELECT count(DISTINCT site) FROM records").fetchone() == (
+            len(pilot.list_sites()),)
 
 
 def test_the_old_store_of_an_unconfirmed_move_is_not_backed_up_or_reported(running_pilot):
@@ -65,7 +68,8 @@ def test_a_restore_whose_sync_fails_leaves_the_store_in_place(running_pilot):
     pilot.run_command("backup", pilot.path / "backup.sqlite")
     pilot.kill_program("historian")
     result = subprocess.run(["strace", "-o", "/dev/null", "-e", "inject=fsync:error=EIO", PROGRAM, "restore",
-                             pilot.deployment, pilot.path / "backup.sqlite"], capture_output=True, text=True)
+                             pilot.deployment, pilot.path / "backup.sqlite", *OWN_STORE],
+                            capture_output=True, text=True)
     assert result.returncode != 0 and "Input/output error" in result.stderr
     assert pilot.list_sites_with("boot") == pilot.list_sites()
     assert not list(pilot.deployment.glob("*replaced*"))
@@ -81,8 +85,8 @@ def test_a_restore_that_is_killed_at_any_rename_loses_nothing(running_pilot):
     levels = set(pilot.query("SELECT * FROM levels"))
     for count in range(1, 4):
         subprocess.run(["strace", "-o", "/dev/null", "-e", f"inject=rename:signal=KILL:when={count}", PROGRAM,
-                        "restore", pilot.deployment, backup_path], capture_output=True)
-        pilot.run_command("restore", backup_path)
+                        "restore", pilot.deployment, backup_path, *OWN_STORE], capture_output=True)
+        pilot.run_command("restore", backup_path, *OWN_STORE)
         assert levels <= set(pilot.query("SELECT * FROM levels"))
 
 

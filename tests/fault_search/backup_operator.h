@@ -4,8 +4,8 @@
 
 #include <filesystem>
 
+#include "common/reported_backup.h"
 #include "operations/deployment/city_catalogue.h"
-#include "services/historian/backup/backup.h"
 #include "services/historian/backup/restore.h"
 #include "services/historian/store/store_alarms.h"
 #include "simulation/harness/run_directory.h"
@@ -19,7 +19,7 @@ inline void follow_backup_procedure(const City& city, const std::filesystem::pat
     Database store(store_path, StoreAccess::kReadOnly);
     if (std::ranges::count(read_store_alarms(store), StoreAlarmKind::kBackupNeeded, &StoreAlarm::kind) > 0) {
       try {
-        back_up_store(store_path, backup_path);
+        back_up_and_report(store_path, backup_path);
       } catch (const std::runtime_error& error) {
         // A store that was rolled back has its old alarm, and is refused until it has been refilled.
         if (std::string_view(error.what()).find("history that the store lacks") == std::string_view::npos) {

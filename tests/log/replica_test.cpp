@@ -6,11 +6,11 @@
 
 #include <set>
 
+#include "common/reported_backup.h"
 #include "core/controller/event_log/disk_layout.h"
 #include "core/protocol/clock_epochs.h"
 #include "log/test_network.h"
 #include "log/test_records.h"
-#include "services/historian/backup/backup.h"
 #include "services/historian/backup/restore.h"
 #include "services/historian/replication/gateway_replica.h"
 #include "services/historian/replication/replica_window.h"
@@ -364,7 +364,7 @@ TEST_F(Replicas, P2AWindowAndTheBackupsThatItsAlarmAsksForSurviveEveryDisk) {
   for (int minute = 0; minute < 360; ++minute) {
     if (!list_alarms().empty()) {
       ASSERT_THAT(list_alarms(), ElementsAre("backup_needed"));
-      back_up_store(network->get_database_path(), get_backup_path());
+      back_up_and_report(network->get_database_path(), get_backup_path());
       ++backup_count;
     }
     if (minute % 50 == 20) {
@@ -420,7 +420,7 @@ TEST_F(Replicas, ARevokedSiteIsMissingUntilTheReplicasHaveBeenRead) {
 
 TEST_F(Replicas, P2AHoleBetweenABackupAndTheWindowRaisesTheAlarm) {
   start_network({0}, kSmallBlockCount);
-  back_up_store(network->get_database_path(), get_backup_path());
+  back_up_and_report(network->get_database_path(), get_backup_path());
   log_storm(3 * 3600);
   replace_site_disks();
   network->run_for(kRecoveryS);

@@ -1,6 +1,6 @@
 // P1: a restore that leaves out a damaged order changes no latch.
+#include "common/reported_backup.h"
 #include "orders/order_fixture.h"
-#include "services/historian/backup/backup.h"
 #include "services/historian/backup/restore.h"
 
 namespace stormmesh::test {
@@ -15,7 +15,7 @@ TEST_F(DamagedBackup, AReleaseWhoseRowIsLeftOutReturnsFromTheRecords) {
   network.run_for(900);
   network.historian.reset();
   const std::filesystem::path backup_path = network.directory.get_path() / "damaged.sqlite";
-  back_up_store(network.get_database_path(), backup_path);
+  back_up_and_report(network.get_database_path(), backup_path);
   Database(backup_path, StoreAccess::kReadWrite)
       .execute(fmt::format("UPDATE orders SET site_id = 999 WHERE order_id = {}", release_id));
   remove_database(network.get_database_path());

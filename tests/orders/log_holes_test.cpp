@@ -1,6 +1,6 @@
 // A historian that refills from logs with holes, as replicas leave them after an eviction.
+#include "common/reported_backup.h"
 #include "orders/order_fixture.h"
-#include "services/historian/backup/backup.h"
 #include "services/historian/backup/restore.h"
 #include "store/test_historian.h"
 
@@ -95,7 +95,7 @@ TEST_F(EvictedRelease, ARestoreThatSkipsDamagedRowsDoesNotSendTheLockoutAgain) {
   refill_historian();
   expect_no_latch();
   network.historian.reset();
-  back_up_store(network.get_database_path(), get_backup_path());
+  back_up_and_report(network.get_database_path(), get_backup_path());
   damage_order_report(get_backup_path());
   remove_database(network.get_database_path());
   restore_store({network.get_database_path(),

@@ -8,6 +8,7 @@
 
 #include "common/files.h"
 #include "common/postgres_server.h"
+#include "common/reported_backup.h"
 #include "core/controller/event_log/event_log.h"
 #include "core/controller/uplink/spool.h"
 #include "log/test_disk.h"
@@ -15,7 +16,6 @@
 #include "model/city/rain_gauge_sites.h"
 #include "model/commissioning/commissioning.h"
 #include "platform/support/input_error.h"
-#include "services/historian/backup/backup.h"
 #include "services/historian/backup/restore.h"
 #include "services/historian/backup/store_move.h"
 #include "services/historian/orders/order_table.h"
@@ -243,7 +243,7 @@ TEST(Release12c0ac0, ABackupLeavesTheStoreOfARunningHistorianAtItsVersion) {
     return sqlite3_exec(handle, sql.c_str(), nullptr, nullptr, nullptr);
   };
   ASSERT_EQ(insert_record(2), SQLITE_OK);
-  const BackupResult result = back_up_store(path, directory.get_path() / "backup");
+  const BackupResult result = back_up_and_report(path, directory.get_path() / "backup");
   EXPECT_EQ(result.record_count, 90);
   EXPECT_THAT(result.warnings, testing::Contains(testing::HasSubstr("upgrade the historian")));
   EXPECT_EQ(insert_record(3), SQLITE_OK);
@@ -343,7 +343,7 @@ class ReleasedPilot : public testing::Test {
       EXPECT_THAT(restore_store({target_path, catalogue, keys, backup_path}).warnings, testing::IsEmpty());
       expect_whole_store(target_path, level_count);
     }
-    back_up_store(path, backup_path);
+    back_up_and_report(path, backup_path);
     expect_whole_store(backup_path, store_level_count);
   }
 

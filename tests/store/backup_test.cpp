@@ -1,5 +1,5 @@
 // P2: a backup of either store restores to either store, and a restore loses nothing that can still be read.
-#include "services/historian/backup/backup.h"
+#include "common/reported_backup.h"
 
 #include <gmock/gmock.h>
 
@@ -42,7 +42,7 @@ class Backup : public StoreFixture {
     store.commit();
     ASSERT_TRUE(store.historian->submit_order(store.now_ms, {1, 0, OrderAction::kLockout, 0, 0, "J\xF6rg"}));
     add_history(1000, "before");
-    EXPECT_EQ(back_up_store(store.location, path).record_count, 52);
+    EXPECT_EQ(back_up_and_report(store.location, path).record_count, 52);
   }
 
   static Record make_keyed_record(RecordKey key, Record record) {
@@ -146,7 +146,7 @@ TEST_P(Backup, ARowThatHadNoChecksumStaysUnverifiedInEveryCopy) {
     SCOPED_TRACE(is_scrubbed);
     expect_marks(store.location);
     const fs::path copy_path = directory.get_path() / fmt::format("copy-{}", is_scrubbed);
-    back_up_store(store.location, copy_path);
+    back_up_and_report(store.location, copy_path);
     expect_marks(copy_path);
     restore_to(copy_path);
     expect_marks(copy_path);
@@ -181,22 +181,22 @@ TEST_P(Backup, P2ARestoreKeepsWhatTheStoreHasGainedSince) {
 
 TEST_P(Backup, P2ABackupOfAStoreThatHasLostItsDiskDoesNotReplaceTheLastOne) {
   store.commit_reading(51);
-  EXPECT_EQ(back_up_store(store.location, path).record_count, 53);
+  EXPECT_EQ(back_up_and_report(store.location, path).record_count, 53);
   lose_store();
   store.restart();
-  EXPECT_THAT([&] { back_up_store(store.location, path); },
+  EXPECT_THAT([&] { back_up_and_report(store.location, path); },
               ThrowsMessage<InputError>(HasSubstr("restore it first")));
   store.historian.reset();
   EXPECT_EQ(restore_to(store.location).backup_record_count, 53);
-  EXPECT_EQ(back_up_store(store.location, path).record_count, 53);
+  EXPECT_EQ(back_up_and_report(store.location, path).record_count, 53);
 
   const fs::path notes = directory.write_file("notes.txt", std::string(2000, 'x'));
-  EXPECT_THROW(back_up_store(store.location, notes), InputError);
+  EXPECT_THROW(back_up_and_report(store.location, notes), InputError);
   EXPECT_EQ(file_size(notes), 2000);
-  EXPECT_THROW(back_up_store(store.location, directory.get_path() / "absent/backup"), InputError);
-  EXPECT_THAT([&] { back_up_store(store.location, directory.get_path()); },
+  EXPECT_THROW(back_up_and_report(store.location, directory.get_path() / "absent/backup"), InputError);
+  EXPECT_THAT([&] { back_up_and_report(store.location, directory.get_path()); },
               ThrowsMessage<InputError>(HasSubstr("not a regular file")));
-  EXPECT_EQ(back_up_store(store.location, directory.write_file("empty", "")).record_count, 53);
+  EXPECT_EQ(back_up_and_report(store.location, directory.write_file("empty", "")).record_count, 53);
 }
 
 TEST_P(Backup, P2ABackupWithTheOnlyCopyOfAnyRowIsNotReplaced) {
@@ -209,16 +209,17 @@ TEST_P(Backup, P2ABackupWithTheOnlyCopyOfAnyRowIsNotReplaced) {
          store.historian->submit_order(0, {0, 0, OrderAction::kLockout, 0, 0, "crew"});
        }}};
   for (const auto& [table, add_row] : additions) {
-    back_up_store(store.location, older_path);
+    back_up_and_report(store.location, older_path);
     add_row();
-    back_up_store(store.location, path);
+    back_up_and_report(store.location, path);
     lose_store();
     const fs::path newer_path = std::exchange(path, older_path);
     restore_to(store.location);
     path = newer_path;
-    EXPECT_THAT([&] { back_up_store(store.location, path); }, ThrowsMessage<InputError>(HasSubstr(table)));
+    EXPECT_THAT([&] { back_up_and_report(store.location, path); },
+                ThrowsMessage<InputError>(HasSubstr(table)));
     restore_to(store.location);
-    EXPECT_NO_THROW(back_up_store(store.location, path));
+    EXPECT_NO_THROW(back_up_and_report(store.location, path));
     store.restart();
   }
 }
@@ -231,7 +232,7 @@ TEST_P(Backup, P2TheHistoryOfAnotherDeploymentOfTheSameCityIsRefused) {
     other.commit();
   }
   remove(path);
-  back_up_store(other_path, path);
+  back_up_and_report(other_path, path);
   store.historian.reset();
   const std::vector<StoredRecord> records = read_all_records(store.location);
   const auto is_refused = ThrowsMessage<InputError>(HasSubstr("another deployment"));
@@ -239,7 +240,7 @@ TEST_P(Backup, P2TheHistoryOfAnotherDeploymentOfTheSameCityIsRefused) {
   for (const std::string id : {"9", "NULL"}) {
     run_sql(path, "UPDATE store_state SET deployment_id_checksum = NULL, deployment_id = " + id);
     EXPECT_THAT([&] { restore_to(store.location); }, is_refused);
-    EXPECT_THAT([&] { back_up_store(store.location, path); }, is_refused);
+    EXPECT_THAT([&] { back_up_and_report(store.location, path); }, is_refused);
     EXPECT_EQ(read_all_records(store.location), records);
   }
   const HistorianOptions other_options{.keys = derive_historian_keys({.deployment_id = 9}, 2)};

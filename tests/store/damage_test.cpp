@@ -8,9 +8,9 @@
 #include <climits>
 #include <fstream>
 
+#include "common/reported_backup.h"
 #include "platform/support/input_error.h"
 #include "platform/support/text_file.h"
-#include "services/historian/backup/backup.h"
 #include "services/historian/backup/restore.h"
 #include "services/historian/integrity/checked_tables.h"
 #include "services/historian/store/level_table.h"
@@ -69,7 +69,7 @@ class StoreDamage : public testing::Test {
     store.send_record(1, {{1, 1}, 0, RecordKind::kBoot});
     store.send_record(1, {{1, 2}, 0, RecordKind::kFinal});
     store.commit();
-    back_up_store(path, backup_path);
+    back_up_and_report(path, backup_path);
     store.historian.reset();
     Database database(path, StoreAccess::kReadWrite);
     LevelTable(database).insert_row({0, 5000, 300});
@@ -198,7 +198,7 @@ TEST_F(StoreDamage, P2NoFailedReadOfTheWalSetsAnIntactStoreAside) {
 
 TEST_F(StoreDamage, P2AStoreThatIsSetAsideRaisesAnAlarmUntilARestoreHasMergedIt) {
   run_sql(path, "UPDATE totalisers SET site_id = 65, checksum = 0 WHERE site_id = 1");
-  EXPECT_THAT([&] { back_up_store(path, backup_path); },
+  EXPECT_THAT([&] { back_up_and_report(path, backup_path); },
               testing::ThrowsMessage<InputError>(testing::HasSubstr("`totalisers` is damaged")));
   EXPECT_THROW(store.restart(), std::runtime_error);
   store.restart();
@@ -218,11 +218,11 @@ TEST_F(StoreDamage, AFlippedValueInATotalOrALevelIsFound) {
        {"UPDATE totalisers SET total_ml = total_ml + 64", "UPDATE level_rows SET depth_mm = 44"}) {
     run_sql(path, sql);
     remove(backup_path);
-    EXPECT_THAT([&] { back_up_store(path, backup_path); },
+    EXPECT_THAT([&] { back_up_and_report(path, backup_path); },
                 testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("is damaged")));
     store.restart();
     store.commit_full_scrub();
-    EXPECT_NO_THROW(back_up_store(path, backup_path));
+    EXPECT_NO_THROW(back_up_and_report(path, backup_path));
   }
 }
 
@@ -252,7 +252,7 @@ TEST_F(StoreDamage, AFlippedBitInAnIndexStopsNoHistorianBackupOrRestore) {
         restore_store({restored_path, store.catalogue, derive_historian_keys({}, 2), copy_path});
         EXPECT_EQ(read_all_records(restored_path), records);
       });
-      EXPECT_NO_THROW(back_up_store(copy_path, copy_path.string() + ".backup"));
+      EXPECT_NO_THROW(back_up_and_report(copy_path, copy_path.string() + ".backup"));
       ASSERT_TRUE(start_historian(copy_path) || start_historian(copy_path));
       EXPECT_EQ(read_all_records(copy_path), records);
       Database repaired(copy_path, StoreAccess::kReadOnly);
@@ -276,7 +276,7 @@ TEST_F(StoreDamage, P2AFlippedBitInARunLosesNoRecord) {
     }
     ++repair_count;
     try {
-      back_up_store(copy_path, backup_path);
+      back_up_and_report(copy_path, backup_path);
       EXPECT_TRUE(read_all_records(backup_path) == records);
     } catch (const std::runtime_error& error) {
       EXPECT_THAT(error.what(), testing::HasSubstr("no backup was written"));

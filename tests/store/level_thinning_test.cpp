@@ -1,7 +1,7 @@
 // Old levels are thinned to their peaks, and nothing else is dropped.
 #include <gmock/gmock.h>
 
-#include "services/historian/backup/backup.h"
+#include "common/reported_backup.h"
 #include "services/historian/integrity/checked_tables.h"
 #include "services/historian/store/level_thinner.h"
 #include "store/test_stores.h"
@@ -97,11 +97,11 @@ TEST_P(LevelThinning, ALevelWithoutAChecksumStaysUnverified) {
 TEST_P(LevelThinning, ABackupReplacesOneWithLevelsThatHaveBeenThinnedButNotOneWithALostDay) {
   const std::filesystem::path path = directory.get_path() / "backup";
   insert_days({1, 2, 3, 4});
-  back_up_store(store.location, path);
+  back_up_and_report(store.location, path);
   thin_levels(4);
-  back_up_store(store.location, path);
+  back_up_and_report(store.location, path);
   run_sql(store.location, fmt::format("DELETE FROM level_rows WHERE time_ms < {}", 2 * kDayLengthMs));
-  EXPECT_THAT([&] { back_up_store(store.location, path); },
+  EXPECT_THAT([&] { back_up_and_report(store.location, path); },
               testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("`levels`")));
 }
 

@@ -1,8 +1,8 @@
 // P2: a store or a backup behind a symbolic link behaves as the file that the link names.
 #include <gmock/gmock.h>
 
+#include "common/reported_backup.h"
 #include "platform/support/input_error.h"
-#include "services/historian/backup/backup.h"
 #include "services/historian/backup/restore.h"
 #include "services/historian/backup/restore_lock.h"
 #include "services/historian/backup/store_move.h"
@@ -33,7 +33,7 @@ class LinkedStore : public testing::TestWithParam<LinkLayout> {
     }
     store.emplace(path).commit_readings(1, 5);
     store->restart();
-    back_up_store(path, backup_path);
+    back_up_and_report(path, backup_path);
     store->commit_readings(6, 20);
     store->historian->submit_order(0, {1, 0, OrderAction::kLockout, 0, 0, "crew"});
   }
@@ -122,7 +122,7 @@ TEST_P(LinkedStore, ARestoreLocksEveryPathOfTheStore) {
 TEST_P(LinkedStore, ABackupWritesTheTargetOfALink) {
   fs::create_symlink("data/night.sqlite", root / "latest");
   for (const char* state : {"dangling", "existing"}) {
-    back_up_store(path, root / "latest");
+    back_up_and_report(path, root / "latest");
     EXPECT_TRUE(is_symlink(root / "latest")) << state;
     expect_whole_history(root / "data/night.sqlite");
   }
@@ -131,7 +131,7 @@ TEST_P(LinkedStore, ABackupWritesTheTargetOfALink) {
 TEST_P(LinkedStore, ABackupReplacesNoFileOfTheStore) {
   store->restart();
   for (const char* suffix : {"", "-wal", "-shm", "-journal"}) {
-    EXPECT_THROW(back_up_store(path, file_path.string() + suffix), InputError) << suffix;
+    EXPECT_THROW(back_up_and_report(path, file_path.string() + suffix), InputError) << suffix;
   }
   expect_whole_history(path);
 }

@@ -1,7 +1,7 @@
 // A start, a repair and a query read a bounded part of a long history, and packing changes no record.
 #include <gmock/gmock.h>
 
-#include "services/historian/backup/backup.h"
+#include "common/reported_backup.h"
 #include "services/historian/integrity/checked_tables.h"
 #include "services/historian/integrity/record_repair.h"
 #include "services/historian/store/level_table.h"
@@ -87,7 +87,7 @@ class LongHistory : public StoreFixture {
 STORMMESH_TEST_BOTH_STORES(LongHistory);
 
 TEST_P(LongHistory, P2ARepairInTheMiddleOfALogRestoresItsRecordsAndTotals) {
-  back_up_store(store.location, directory.get_path() / "backup");
+  back_up_and_report(store.location, directory.get_path() / "backup");
   damage_record(store.location, kRecordCount / 2);
   report_record(store, kRecordCount / 2);
   restart_and_commit();
@@ -98,7 +98,7 @@ TEST_P(LongHistory, P2ARepairInTheMiddleOfALogRestoresItsRecordsAndTotals) {
 }
 
 TEST_P(LongHistory, P2DamageThatIsFarFromItsReportIsRepairedToo) {
-  back_up_store(store.location, directory.get_path() / "backup");
+  back_up_and_report(store.location, directory.get_path() / "backup");
   damage_record(store.location, 100);
   report_record(store, kRecordCount);
   restart_and_commit();
@@ -107,7 +107,7 @@ TEST_P(LongHistory, P2DamageThatIsFarFromItsReportIsRepairedToo) {
 
 TEST_P(LongHistory, P3ABackupThatBecomesReadableLaterFillsTheGapAndItsVolume) {
   const std::filesystem::path path = directory.get_path() / "backup";
-  back_up_store(store.location, path);
+  back_up_and_report(store.location, path);
   rename(path, directory.get_path() / "unmounted");
   damage_record(store.location, kRecordCount / 2);
   report_record(store, kRecordCount / 2);
@@ -202,7 +202,7 @@ TEST_F(SqliteHistory, QueriesAndARepairReadASmallPartOfTheFile) {
             }),
             record_byte_count / 20);
 
-  back_up_store(path, directory.get_path() / "backup");
+  back_up_and_report(path, directory.get_path() / "backup");
   damage_record(path, kRecordCount - 100);
   report_record(store, kRecordCount - 100);
   // A smaller file is checked whole.

@@ -4,7 +4,7 @@
 #include <bit>
 #include <fstream>
 
-#include "services/historian/backup/backup.h"
+#include "common/reported_backup.h"
 #include "store/test_stores.h"
 
 namespace stormmesh::test {
@@ -70,7 +70,7 @@ TEST_P(Repair, P2AChangeOfAnyColumnIsRefusedByReadersAndRepairedFromTheBackup) {
                   : std::vector<std::string>{"kind_id = 11", "detail = 256", "asset_id = 1",
                                              "sequence = sequence + 4294967296", "epoch = 3"};
   changes.insert(changes.end(), own_columns.begin(), own_columns.end());
-  back_up_store(store.location, directory.get_path() / "backup");
+  back_up_and_report(store.location, directory.get_path() / "backup");
   for (uint32_t sequence = 100; const std::string& change : changes) {
     SCOPED_TRACE(change);
     damage_row(++sequence, change);
@@ -82,7 +82,7 @@ TEST_P(Repair, P2AChangeOfAnyColumnIsRefusedByReadersAndRepairedFromTheBackup) {
 }
 
 TEST_P(Repair, P2ARowThatHasVanishedIsRepairedFromTheBackup) {
-  back_up_store(store.location, directory.get_path() / "backup");
+  back_up_and_report(store.location, directory.get_path() / "backup");
   run_sql(store.location, fmt::format("DELETE FROM record_rows WHERE {} IN (7, {})",
                                       is_sqlite() ? "row_id" : "sequence", kReadingCount));
   expect_detection_and_restart(store);
@@ -132,7 +132,7 @@ TEST_P(Repair, TheNewestRecordsLeaveOutADamagedOne) {
 TEST_P(Repair, NoBackupIsMadeOfDamagedRecords) {
   damage_row(300, "amount = 0");
   const std::filesystem::path path = directory.get_path() / "backup";
-  EXPECT_THAT([&] { back_up_store(store.location, path); },
+  EXPECT_THAT([&] { back_up_and_report(store.location, path); },
               ThrowsMessage<std::runtime_error>(HasSubstr("damaged")));
   EXPECT_FALSE(exists(path));
   EXPECT_THAT(store.list_alarms(), Contains("damaged_records"));
@@ -155,7 +155,7 @@ TEST(SqliteRepair, P2AFlippedBitInTheFileOrAChangedKeyIsRepaired) {
   commit_marked_record(store, 6);
   store.commit_readings(7, 9);
   const std::vector<StoredRecord> records = read_all_records(path);
-  back_up_store(path, directory.get_path() / "backup");
+  back_up_and_report(path, directory.get_path() / "backup");
   store.historian.reset();
   flip_marker_bit(path, std::endian::big);
   EXPECT_THROW(read_all_records(path), DamagedRecordError);

@@ -2,8 +2,8 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "common/reported_backup.h"
 #include "platform/support/input_error.h"
-#include "services/historian/backup/backup.h"
 #include "services/historian/backup/restore.h"
 #include "services/historian/integrity/checked_tables.h"
 #include "services/historian/orders/order_table.h"
@@ -67,7 +67,7 @@ class RowRepair : public StoreFixture {
 STORMMESH_TEST_BOTH_STORES(RowRepair);
 
 TEST_P(RowRepair, ADamagedRowStopsItsReadersUntilTheHistorianHasTakenItFromTheBackup) {
-  back_up_store(store.location, backup_path);
+  back_up_and_report(store.location, backup_path);
   for (const auto& [table, assignment] : {std::pair{"sites", "name = 'Nuhle'"},
                                           {"actuators", "name = 'gatd'"},
                                           {"totalisers", "total_ml = total_ml + 64"},
@@ -96,7 +96,7 @@ TEST_P(RowRepair, ADamagedRowStopsItsReadersUntilTheHistorianHasTakenItFromTheBa
 }
 
 TEST_P(RowRepair, ABackupWithoutChecksumsRepairsARow) {
-  back_up_store(store.location, backup_path);
+  back_up_and_report(store.location, backup_path);
   run_sql(backup_path, "UPDATE level_rows SET checksum = 0");
   store.restart();
   const std::vector<int64_t> checksums = compute_checksums("level_rows");
@@ -127,7 +127,7 @@ TEST_P(RowRepair, P3WithoutABackupTheCatalogueAndTheTotalsAreDerivedAgain) {
 }
 
 TEST_P(RowRepair, AnOutdatedRowOfTheBackupIsNotTaken) {
-  back_up_store(store.location, backup_path);
+  back_up_and_report(store.location, backup_path);
   store.restart();
   store.commit_reading(6);
   damage_row("totalisers", "total_ml = 0");
@@ -153,7 +153,7 @@ TEST_P(RowRepair, TheScrubberReachesEveryRowOfAnEarlierVersion) {
 }
 
 TEST_P(RowRepair, ARestoreTakesEachRowFromTheStoreThatHasItIntact) {
-  back_up_store(store.location, backup_path);
+  back_up_and_report(store.location, backup_path);
   const std::vector<int64_t> levels = compute_checksums("level_rows");
   const std::vector<int64_t> totals = compute_checksums("totalisers");
   damage_row("level_rows", "depth_mm = 44");

@@ -4,7 +4,7 @@
 
 #include <fstream>
 
-#include "services/historian/backup/backup.h"
+#include "common/reported_backup.h"
 #include "services/historian/backup/restore.h"
 #include "services/historian/store/level_table.h"
 #include "store/read_fault.h"
@@ -23,7 +23,7 @@ class DamagedStore : public testing::Test {
   // The backup has one record, and no level or order.
   DamagedStore() {
     store.commit_reading(1);
-    back_up_store(intact_path, backup_path);
+    back_up_and_report(intact_path, backup_path);
     store.commit_readings(2, kRowCount);
     EXPECT_TRUE(store.historian->submit_order(0, {0, 0, OrderAction::kLockout, 0, 0, "crew"}));
     store.historian.reset();

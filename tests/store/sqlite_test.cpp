@@ -4,8 +4,8 @@
 #include <fstream>
 
 #include "common/files.h"
+#include "common/reported_backup.h"
 #include "platform/support/input_error.h"
-#include "services/historian/backup/backup.h"
 #include "services/historian/backup/restore.h"
 #include "services/historian/sqlite/sqlite_files.h"
 #include "store/test_historian.h"
@@ -95,7 +95,7 @@ class SqliteFileWithLog : public SqliteFile {
  protected:
   void SetUp() override {
     store.commit_readings(1, 3000);
-    back_up_store(path, backup_path);
+    back_up_and_report(path, backup_path);
     store.restart();
     store.commit_readings(3001, 6000);
     for (const char* suffix : {"", "-wal"}) {

@@ -3,7 +3,7 @@
 
 #include <fstream>
 
-#include "services/historian/backup/backup.h"
+#include "common/reported_backup.h"
 #include "services/historian/backup/restore.h"
 #include "services/historian/backup/store_move.h"
 #include "services/historian/server/historian_server.h"
@@ -23,7 +23,7 @@ class StoreMove : public testing::Test {
     const fs::path backup_path = directory.get_path() / "backup.sqlite";
     TestHistorian store{old_path};
     store.commit_readings(1, 2);
-    back_up_store(old_path, backup_path);
+    back_up_and_report(old_path, backup_path);
     restore_store({new_path, settings.catalogue, settings.keys, backup_path, directory.get_path()});
     store.commit_readings(3, 5);
   }

@@ -58,7 +58,14 @@ AccessSettings make_access_settings(const WatchArguments& arguments, AccountStor
     settings.proxy_key = read_proxy_key(arguments.proxy_key_path);
   }
   const bool is_loopback = is_loopback_address(arguments.listener.address);
-  if (are_logins_required(store)) {
+  // These two options outlast the loss of the deployment's directory, and of every trace of its accounts.
+  settings.requires_logins = Deployment::is_deployment(arguments.run_directory) &&
+                             (arguments.listener.is_tls() || !settings.proxy_key.empty());
+  const bool has_accounts = are_logins_required(store);
+  if (settings.requires_logins && !has_accounts) {
+    log_line("warning: there are no accounts, so nobody can log in; see `stormmesh account add`");
+  }
+  if (has_accounts || settings.requires_logins) {
     if (!is_loopback && !arguments.listener.is_tls()) {
       throw InputError(
           fmt::format("--bind {} needs --tls-cert and --tls-key, since logins would cross the network",

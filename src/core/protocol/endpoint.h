@@ -43,7 +43,8 @@ enum class Channel : uint8_t {
   kStoredKeys,
   kAccounts,
   kPeers,
-  kAlarmActions
+  kAlarmActions,
+  kBackupReport
 };
 
 }  // namespace stormmesh

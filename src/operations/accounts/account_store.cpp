@@ -7,6 +7,7 @@
 
 #include <thread>
 
+#include "operations/deployment/deployment.h"
 #include "platform/support/file.h"
 
 namespace stormmesh {
@@ -49,8 +50,15 @@ void give_to_directory_owner(const std::filesystem::path& path) {
 
 }  // namespace
 
+void write_login_marker(const std::filesystem::path& directory) {
+  Deployment deployment(directory);
+  deployment.get_record().requires_logins = true;
+  deployment.save_record();
+  give_to_directory_owner(Deployment::get_record_path(directory));
+}
+
 AccountStore::AccountStore(const std::filesystem::path& directory)
-    : path_(directory / "accounts.json"), exchange_(directory) {}
+    : directory_(directory), path_(directory / "accounts.json"), exchange_(directory) {}
 
 std::shared_ptr<const Accounts> AccountStore::read_accounts() {
   const std::lock_guard lock(mutex_);
@@ -62,7 +70,24 @@ std::shared_ptr<const Accounts> AccountStore::read_accounts() {
   } else {
     throw InputError(file_error_);
   }
+  if (!accounts_->are_logins_required() && has_login_marker()) {
+    throw InputError(
+        fmt::format("{} is missing or empty, and this deployment requires logins. Restore a backup, or add "
+                    "the accounts again",
+                    path_.string()));
+  }
   return accounts_;
+}
+
+bool AccountStore::has_login_marker() {
+  if (!has_login_marker_) {
+    std::string stamp = read_file_stamp(Deployment::get_record_path(directory_));
+    if (!stamp.empty() && stamp != record_stamp_) {
+      has_login_marker_ = Deployment(directory_).get_record().requires_logins.value_or(false);
+      record_stamp_ = std::move(stamp);
+    }
+  }
+  return has_login_marker_;
 }
 
 void AccountStore::reload_changed_file() {
@@ -103,12 +128,25 @@ void AccountStore::change_accounts(const std::function<void(Accounts&)>& change)
     throw InputError(file_error_ + ". Replace the file with any copy, or delete it if a historian has one");
   }
   Accounts accounts = *accounts_;
+  const bool lacks_marker = Deployment::is_deployment(directory_) && !has_login_marker();
   lock.unlock();
   change(accounts);
+  if (lacks_marker && accounts.are_logins_required()) {
+    const FileDescriptor deployment_lock = lock_deployment(directory_);
+    write_login_marker(directory_);
+  }
   accounts.get_table().save_file(follow_links(path_));
   give_to_directory_owner(path_);
   lock.lock();
   merge_table(accounts.get_table());
+}
+
+void AccountStore::restore_accounts(const AccountTable& table) {
+  change_accounts([&](Accounts& accounts) {
+    AccountTable merged = accounts.get_table();
+    merged.merge_table(table);
+    accounts = Accounts(std::move(merged));
+  });
 }
 
 ExchangeResult AccountStore::synchronise_accounts() {
@@ -119,7 +157,9 @@ ExchangeResult AccountStore::synchronise_accounts() {
   ExchangeResult result = exchange_.exchange_fields(table);
   lock.lock();
   merge_table(table);
-  const bool must_save = !is_file_current_ && file_error_.empty();
+  const bool lacks_marker =
+      accounts_->are_logins_required() && Deployment::is_deployment(directory_) && !has_login_marker();
+  const bool must_save = (!is_file_current_ || lacks_marker) && file_error_.empty();
   lock.unlock();
   if (must_save) {
     change_accounts([](Accounts&) {});

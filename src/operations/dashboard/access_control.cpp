@@ -92,8 +92,9 @@ HttpResponse AccessControl::handle_request(const HttpRequest& request) {
                               "the server still works, and `stormmesh account list DIR` names the cause");
   }
   try {
-    return accounts->are_logins_required() ? handle_with_accounts(request, *accounts)
-                                           : handle_without_accounts(request);
+    return settings_.requires_logins || accounts->are_logins_required()
+               ? handle_with_accounts(request, *accounts)
+               : handle_without_accounts(request);
   } catch (const Refusal& refusal) {
     return make_refusal_response(request, refusal);
   }

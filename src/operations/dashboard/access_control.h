@@ -20,6 +20,7 @@ struct AccessSettings {
   // Proves that a request's X-Forwarded-User and X-Real-IP come from the proxy. Empty without one.
   std::string proxy_key;
   ThrottleSettings throttle;
+  bool requires_logins = false;  // Also while there are no accounts.
 };
 
 // Thread-safe.

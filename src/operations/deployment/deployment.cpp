@@ -18,7 +18,7 @@ STORMMESH_FIELDS(RootFile, root_secret)
 STORMMESH_FIELDS(DeployedSite, name, revocation_count, is_revoked)
 STORMMESH_FIELDS(MeterBinding, meter, revision, site, node, point, plc, generation)
 STORMMESH_FIELDS(DeploymentRecord, format_version, version, deployment_id, scenario, treatment,
-                 key_generation, alternate_key_generation, calendar, sites, former_meters)
+                 key_generation, alternate_key_generation, calendar, sites, former_meters, requires_logins)
 
 namespace {
 
@@ -62,6 +62,10 @@ void DeploymentRecord::set_scenario(const City& city) {
 bool Deployment::is_deployment(const std::filesystem::path& directory) {
   std::error_code ignored;
   return exists(directory / kRecordFileName, ignored);
+}
+
+std::filesystem::path Deployment::get_record_path(const std::filesystem::path& directory) {
+  return directory / kRecordFileName;
 }
 
 Deployment::Deployment(std::filesystem::path directory) : directory_(std::move(directory)) {

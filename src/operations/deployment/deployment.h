@@ -34,6 +34,8 @@ struct DeploymentRecord {
   Calendar calendar;
   std::vector<DeployedSite> sites;          // Indexed by SiteIndex. A site keeps its entry for ever.
   std::vector<MeterBinding> former_meters;  // See assign_meters.
+  // Set with the first account, so that the loss of the accounts does not turn logins off.
+  std::optional<bool> requires_logins;
 
   void set_scenario(const City& city);
 };
@@ -54,6 +56,7 @@ class Deployment {
   std::optional<SiteIndex> find_site(std::string_view name) const;
 
   const std::filesystem::path& get_directory() const { return directory_; }
+  static std::filesystem::path get_record_path(const std::filesystem::path& directory);
   std::filesystem::path get_field_settings_path() const { return directory_ / "field.toml"; }
   std::filesystem::path get_historian_path(size_t historian_index = 0) const;
   std::filesystem::path get_network_path() const { return directory_ / "network.bin"; }

@@ -11,6 +11,7 @@
 #include "platform/crypto/order_signature.h"
 #include "platform/support/input_error.h"
 #include "platform/support/text_file.h"
+#include "services/historian/backup/backup_report.h"
 #include "services/historian/backup/store_copy.h"
 #include "services/historian/ingest/announced_epochs.h"
 #include "services/historian/ingest/gateway_contact.h"
@@ -562,6 +563,10 @@ OrderAnswer Historian::answer_submission(int64_t now_ms, const OrderSubmission& 
 
 void Historian::store_alarm_actions(std::span<const AlarmAction> actions) {
   stormmesh::store_alarm_actions(implementation_->await_archive().get_database(), actions);
+}
+
+void Historian::store_backup_report(int64_t now_ms, const BackupReport& report) {
+  stormmesh::store_backup_report(implementation_->await_archive().get_database(), now_ms, report);
 }
 
 void Historian::set_keys(HistorianKeys keys) {

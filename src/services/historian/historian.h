@@ -25,6 +25,8 @@
 
 namespace stormmesh {
 
+struct BackupReport;
+
 struct SiteKeyRange {
   SiteIndex site = 0;
   KeyRange keys;
@@ -106,6 +108,9 @@ class Historian {
 
   // Durable when it returns.
   void store_alarm_actions(std::span<const AlarmAction> actions);
+
+  // Likewise. The next boot repairs the damage that it names.
+  void store_backup_report(int64_t now_ms, const BackupReport& report);
 
   // For the announcement of a running boot; see EpochRequest.
   void handle_site_boot(SiteIndex site, uint32_t epoch, int64_t boot_id);

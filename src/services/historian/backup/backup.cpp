@@ -4,15 +4,13 @@
 #include <sys/stat.h>
 
 #include "platform/support/input_error.h"
+#include "platform/support/sort_unique.h"
 #include "services/historian/backup/history_merge.h"
 #include "services/historian/backup/store_copy.h"
-#include "services/historian/ingest/catch_up.h"
 #include "services/historian/integrity/checked_tables.h"
-#include "services/historian/integrity/record_repair.h"
 #include "services/historian/integrity/table_checks.h"
 #include "services/historian/sqlite/sqlite_files.h"
 #include "services/historian/store/catalogue_table.h"
-#include "services/historian/store/key_table.h"
 #include "services/historian/store/store_identity.h"
 
 namespace stormmesh {
@@ -52,36 +50,50 @@ bool is_on_same_file_system(const fs::path& first, const fs::path& second) {
          first_status.st_dev == second_status.st_dev;
 }
 
-VerifiedBackup write_backup(const StoreLocation& location, const fs::path& path) {
+[[noreturn]] void report_damage(const std::string& damage, std::vector<SiteIndex> sites,
+                                const BackupOptions& options) {
+  std::string advice = "the historian is repairing it, so back up again";
+  try {
+    sort_unique(sites);
+    options.send_report({.damaged_sites = std::move(sites)});
+  } catch (const std::runtime_error& error) {
+    advice = fmt::format("back up again while the historian runs, so that it repairs it ({})", error.what());
+  }
+  throw std::runtime_error(fmt::format("{}, so no backup was written; {}", damage, advice));
+}
+
+VerifiedBackup write_backup(const StoreLocation& location, const fs::path& path,
+                            const BackupOptions& options) {
   const sqlite::PartialDatabase partial(path);
   Database store = open_input_store(location, StoreAccess::kReadOnly);
   store.get_connection().bypass_damaged_indexes();
   std::vector<SiteIndex> damaged_sites = save_snapshot(store, partial.get_path());
   VerifiedBackup verified;
+  AccountTable accounts = options.accounts;
   {
     Database snapshot(partial.get_path(), StoreAccess::kReadOnly);
     verified = verify_backup(snapshot);
     if (!verified.damaged_tables.empty()) {
-      report_damaged_site(location, kNoSite, read_stored_completeness(snapshot).heartbeat_ms);
-      throw std::runtime_error(
-          fmt::format("{}: a row of the table `{}` is damaged, so no backup was written; restart the "
-                      "historian, which repairs it",
-                      store.get_connection().get_name(), verified.damaged_tables.front()));
+      report_damage(fmt::format("{}: a row of the table `{}` is damaged", store.get_connection().get_name(),
+                                verified.damaged_tables.front()),
+                    {kNoSite}, options);
     }
     check_tables(snapshot.get_connection());
     damaged_sites.insert(damaged_sites.end(), verified.damaged_sites.begin(), verified.damaged_sites.end());
     if (!damaged_sites.empty()) {
-      for (const SiteIndex site : damaged_sites) {
-        report_damaged_site(location, site, read_stored_completeness(snapshot).heartbeat_ms);
-      }
-      throw std::runtime_error(
-          fmt::format("{}: records of site_id {} are damaged, so no backup was written; restart the "
-                      "historian, which repairs them",
-                      store.get_connection().get_name(), damaged_sites.front()));
+      report_damage(fmt::format("{}: a record of site_id {} is damaged", store.get_connection().get_name(),
+                                damaged_sites.front()),
+                    damaged_sites, options);
     }
     if (exists(path) && !is_empty(path)) {
       check_replaceable(path, snapshot, verified);
+      Database previous(path, StoreAccess::kReadOnly);
+      accounts.merge_table(read_backup_accounts(previous, options.copy_key).value_or(AccountTable()));
     }
+  }
+  if (!accounts.is_empty()) {
+    Database snapshot(partial.get_path(), StoreAccess::kReadWrite);
+    write_backup_accounts(snapshot, accounts, options.copy_key);
   }
   partial.install();
   return verified;
@@ -121,12 +133,10 @@ VerifiedBackup verify_backup(Database& backup) {
   return verified;
 }
 
-void record_backup(Database& store, const fs::path& path, const VerifiedBackup& backup) {
-  store.execute(fmt::format("DELETE FROM {}", kBackupKeyTable));
-  for (size_t site = 0; site < backup.keys.size(); ++site) {
-    insert_key_rows(store, kBackupKeyTable, site, backup.keys[site]);
-  }
-  Statement(store, "UPDATE store_state SET backup_path = ?").run(weakly_canonical(absolute(path)).string());
+BackupReport make_backup_report(const fs::path& path, const VerifiedBackup& backup) {
+  BackupReport report{weakly_canonical(absolute(path)).string()};
+  std::ranges::transform(backup.keys, std::back_inserter(report.keys), &KeySet::get_ranges);
+  return report;
 }
 
 void check_backup_path(const StoreLocation& location, const fs::path& path) {
@@ -144,20 +154,18 @@ void check_backup_path(const StoreLocation& location, const fs::path& path) {
   }
 }
 
-BackupResult back_up_store(const StoreLocation& location, const fs::path& path) {
+BackupResult back_up_store(const StoreLocation& location, const fs::path& path,
+                           const BackupOptions& options) {
   const auto* store_path = std::get_if<fs::path>(&location);
   check_backup_path(location, path);
-  const VerifiedBackup verified = write_backup(location, follow_links(path));
+  const VerifiedBackup verified = write_backup(location, follow_links(path), options);
   BackupResult result{verified.record_count};
   if (store_path != nullptr && is_on_same_file_system(*store_path, path)) {
     result.warnings.push_back(
         fmt::format("{} is on the store's file system; copy it to another machine", path.string()));
   }
   try {
-    Database store(location, StoreAccess::kReadWrite);
-    Transaction transaction(store);
-    record_backup(store, path, verified);
-    transaction.commit();
+    options.send_report(make_backup_report(path, verified));
   } catch (const std::runtime_error& error) {
     result.warnings.push_back(fmt::format("the historian does not know of this backup: {}", error.what()));
   }

@@ -7,7 +7,8 @@
 #include <string>
 #include <vector>
 
-#include "services/historian/store/database.h"
+#include "services/historian/backup/backup_accounts.h"
+#include "services/historian/backup/backup_report.h"
 
 namespace stormmesh {
 
@@ -21,19 +22,26 @@ struct VerifiedBackup {
 // Reads every page, record and row of an SQLite store. Throws InputError if its structure is damaged.
 VerifiedBackup verify_backup(Database& backup);
 
-// In a transaction: tells the historian of `store` which records the backup at `path` holds.
-void record_backup(Database& store, const std::filesystem::path& path, const VerifiedBackup& backup);
+BackupReport make_backup_report(const std::filesystem::path& path, const VerifiedBackup& backup);
 
 // Throws InputError if `path` is the store at `location`, or a directory or a device.
 void check_backup_path(const StoreLocation& location, const std::filesystem::path& path);
+
+struct BackupOptions {
+  // Tells the historian of the backup, or of the damage that has prevented it. May throw std::runtime_error.
+  std::function<void(const BackupReport&)> send_report = [](const BackupReport&) {};
+  AccountTable accounts;  // They are merged with those of the backup that this one replaces.
+  SecretKey copy_key{};
+};
 
 struct BackupResult {
   uint64_t record_count = 0;
   std::vector<std::string> warnings;
 };
 
-// May run beside the historian. `path` gets its name once it is durable and verified. Throws InputError if it
+// Only reads the store. `path` gets its name once it is durable and verified. Throws InputError if it
 // exists, unless it is a backup with nothing that the store lacks.
-BackupResult back_up_store(const StoreLocation& location, const std::filesystem::path& path);
+BackupResult back_up_store(const StoreLocation& location, const std::filesystem::path& path,
+                           const BackupOptions& options = {});
 
 }  // namespace stormmesh

@@ -45,7 +45,7 @@ bool RecordMerger::finish() {
     const KeySet keys = expected_keys_[site].subtract(archive_.get_stored_keys(site));
     if (!keys.get_ranges().empty()) {
       is_complete = false;
-      insert_key_rows(target, kDamagedKeyTable, site, keys);
+      insert_key_rows(target, kDamagedKeyTable, site, keys.get_ranges());
       insert_store_alarm(target,
                          {StoreAlarmKind::kDamagedRecords, static_cast<SiteIndex>(site), options_.boot_ms});
     }

@@ -82,8 +82,13 @@ struct CheckedBackup {
         check_catalogue(database, request.catalogue);
       }
       check_deployment_id(database, request.keys.deployment_id);
+      accounts = read_backup_accounts(database, request.keys.copy_key);
     } catch (const std::runtime_error& error) {
       throw InputError(error.what());
+    }
+    if (!accounts && !request.skips_damaged_records) {
+      throw InputError(fmt::format("{}: the table `{}` is damaged; use another backup, or --skip-damaged",
+                                   request.backup_path.string(), kBackupAccountTable));
     }
     if (const std::optional<std::string_view> table = verified.damaged_tables.empty()
                                                           ? find_inconsistent_table(database.get_connection())
@@ -102,6 +107,7 @@ struct CheckedBackup {
 
   Database database;
   VerifiedBackup verified;
+  std::optional<AccountTable> accounts;
 };
 
 void merge_history(ReplacedStores& sources, const fs::path& path, const RestoreRequest& request,
@@ -160,9 +166,11 @@ RestoreResult build_store(const RestoreRequest& request, CheckedBackup& backup,
     }
   }
   Database store(path, StoreAccess::kReadWrite);
-  Transaction transaction(store);
-  record_backup(store, request.backup_path, backup.verified);
-  transaction.commit();
+  write_backup_accounts(store, {}, {});
+  store_backup_report(store, heartbeat_ms, make_backup_report(request.backup_path, backup.verified));
+  if (!backup.accounts || !backup.accounts->is_empty()) {
+    request.restore_accounts(backup.accounts);
+  }
   sort_unique(result.warnings);
   return result;
 }

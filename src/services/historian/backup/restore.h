@@ -3,10 +3,13 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "platform/crypto/keys.h"
+#include "services/historian/accounts/account_table.h"
 #include "services/historian/store/catalogue.h"
 #include "services/historian/store/store_location.h"
 
@@ -19,6 +22,8 @@ struct RestoreRequest {
   std::filesystem::path backup_path;
   std::filesystem::path work_directory;  // PostgreSQL only: for two copies of the store, of which one stays.
   bool skips_damaged_records = false;    // Of the backup. Otherwise one is an InputError.
+  // Called before the store is replaced, unless the backup has no accounts. nullopt means damaged ones.
+  std::function<void(const std::optional<AccountTable>&)> restore_accounts = [](const auto&) {};
 };
 
 struct RestoreResult {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "platform/support/sort_unique.h"
+#include "services/historian/backup/backup_accounts.h"
 #include "services/historian/historian.h"
 #include "services/historian/integrity/unverified_rows.h"
 #include "services/historian/sqlite/sqlite_connection.h"
@@ -108,7 +109,8 @@ void store_omitted_keys(Database& source, Database& target) {
   const std::vector<KeySet> source_keys = source.get_records().read_key_sets(site_count);
   const std::vector<KeySet> target_keys = target.get_records().read_key_sets(site_count);
   for (size_t site = 0; site < site_count; ++site) {
-    insert_key_rows(target, kDamagedKeyTable, site, source_keys[site].subtract(target_keys[site]));
+    insert_key_rows(target, kDamagedKeyTable, site,
+                    source_keys[site].subtract(target_keys[site]).get_ranges());
   }
 }
 
@@ -118,7 +120,8 @@ std::vector<std::string> list_user_tables(Database& sqlite_database) {
   const std::vector<Table> common_tables = list_common_tables();
   std::vector<std::string> names;
   for (Table& table : list_tables(sqlite_database.get_connection())) {
-    if (std::ranges::count(common_tables, table.name, &Table::name) == 0) {
+    if (table.name != kBackupAccountTable &&
+        std::ranges::count(common_tables, table.name, &Table::name) == 0) {
       names.push_back(std::move(table.name));
     }
   }

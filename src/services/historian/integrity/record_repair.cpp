@@ -150,8 +150,9 @@ std::vector<RepairedSite> repair_sites(Database& database, size_t site_count, co
   for (const auto& [site, damage_keys] : reports) {
     sites.push_back(repair_site(database, store, site, damage_keys, damaged_keys[site]));
     const KeySet& stored_keys = store.get_keys(site);
-    insert_key_rows(database, kDamagedKeyTable, site,
-                    select_plausible_keys(damaged_keys[site].subtract(stored_keys), stored_keys));
+    insert_key_rows(
+        database, kDamagedKeyTable, site,
+        select_plausible_keys(damaged_keys[site].subtract(stored_keys), stored_keys).get_ranges());
   }
   store.flush();
   transaction.commit();

@@ -36,6 +36,7 @@ void HistorianServer::open_store(int64_t now_ms) {
     return;
   }
   last_advance_ms_ = now_ms - 1;
+  has_reported_damage_ = false;
   HistorianOptions options = make_options_();
   options.keys = settings_.keys;
   options.historian_index = settings_.historian_index;
@@ -137,7 +138,7 @@ void HistorianServer::advance(int64_t now_ms) {
   if (historian_ && !previous_stores_.empty() && now_ms >= next_retry_ms_) {
     probe_previous_stores(now_ms);
   }
-  if (historian_ && historian_->needs_restart()) {
+  if (historian_ && (historian_->needs_restart() || has_reported_damage_)) {
     close_store(now_ms);
   }
   open_store(now_ms);
@@ -183,6 +184,8 @@ std::vector<uint8_t> HistorianServer::handle_message(int64_t now_ms, EndpointId 
         }
         reply = encode_message(*message);
       }
+    } else if (peer == kCommissionerId && channel == Channel::kBackupReport) {
+      reply = answer_backup_report(now_ms, payload, historian);
     } else if (const std::optional<size_t> index = find_historian_index(peer);
                index && channel == Channel::kPeers) {
       historian.handle_peer_message(now_ms, *index, payload);
@@ -216,6 +219,18 @@ std::vector<uint8_t> HistorianServer::answer_alarm_submission(std::span<const ui
     }
   }
   return encode_message(AlarmAnswer{submission->nonce});
+}
+
+std::vector<uint8_t> HistorianServer::answer_backup_report(int64_t now_ms, std::span<const uint8_t> payload,
+                                                           Historian& historian) {
+  const std::optional<BackupReportChunk> chunk = decode_message<BackupReportChunk>(payload);
+  if (!chunk) {
+    return {};
+  }
+  return encode_message(backup_reports_.add_chunk(*chunk, [&](const BackupReport& report) {
+    historian.store_backup_report(now_ms, report);
+    has_reported_damage_ |= !report.damaged_sites.empty();
+  }));
 }
 
 OrderAnswer HistorianServer::answer_submission(int64_t now_ms, const OrderSubmission& submission,

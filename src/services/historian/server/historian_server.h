@@ -13,6 +13,7 @@
 
 #include "core/node/boot_sequencer.h"
 #include "core/protocol/endpoint.h"
+#include "services/historian/backup/backup_report.h"
 #include "services/historian/historian.h"
 
 namespace stormmesh {
@@ -88,11 +89,15 @@ class HistorianServer {
   void probe_previous_stores(int64_t now_ms);
   void suspend_store(int64_t now_ms);
   std::vector<uint8_t> answer_alarm_submission(std::span<const uint8_t> payload, Historian& historian);
+  std::vector<uint8_t> answer_backup_report(int64_t now_ms, std::span<const uint8_t> payload,
+                                            Historian& historian);
   OrderAnswer answer_submission(int64_t now_ms, const OrderSubmission& submission,
                                 Historian& historian) const;
 
   ServerSettings settings_;
   std::deque<uint64_t> alarm_nonces_;  // Of the last stored submissions.
+  BackupReportAssembler backup_reports_;
+  bool has_reported_damage_ = false;  // Since the store was opened.
   CommitSchedule schedule_;
   OptionsFactory make_options_;
   FailureHandler handle_failure_;

@@ -17,9 +17,10 @@ std::vector<KeySet> read_key_table(Database& database, std::string_view table, s
   return keys;
 }
 
-void insert_key_rows(Database& database, std::string_view table, SiteIndex site, const KeySet& keys) {
+void insert_key_rows(Database& database, std::string_view table, SiteIndex site,
+                     std::span<const KeyRange> ranges) {
   Statement insert(database, fmt::format("INSERT INTO {} VALUES(?, ?, ?, ?, ?)", table));
-  for (const auto& [first, last] : keys.get_ranges()) {
+  for (const auto& [first, last] : ranges) {
     insert.run_with_checksum(site, first.epoch, first.sequence, last.sequence);
   }
 }

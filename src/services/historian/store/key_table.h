@@ -14,6 +14,7 @@ inline constexpr std::string_view kDamagedKeyTable = "damaged_keys";
 // Indexed by SiteIndex.
 std::vector<KeySet> read_key_table(Database& database, std::string_view table, size_t site_count);
 // In a transaction.
-void insert_key_rows(Database& database, std::string_view table, SiteIndex site, const KeySet& keys);
+void insert_key_rows(Database& database, std::string_view table, SiteIndex site,
+                     std::span<const KeyRange> ranges);
 
 }  // namespace stormmesh
