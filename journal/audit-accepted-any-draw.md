@@ -1,5 +1,7 @@
 # The audit accepted any draw on an overflow
 
+**Status.** Replaced. [rain-permits](rain-permits.md) replaced the cloudburst reserve and its draws on overflow shares. The audit keeps these rules only for the evidence of earlier releases.
+
 **Found by** [the review](review.md). In 262807e an owner could lend its overflow, 11 to 139 times its outlet, so part 3 of P4 could hardly fail.
 Overflow shares moved that gap to part 4: a draw counted in any rain, for an hour more, and for an hour after a full reach. A controller that always drew passed.
 

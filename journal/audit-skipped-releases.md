@@ -1,5 +1,7 @@
 # The audit said that P4 held where it had not checked
 
+**Status.** No longer open. [rain-permits](rain-permits.md) replaced the cloudburst reserve and its draws on overflow shares, which ended the false alarms.
+
 **Found by** the review of the checks.
 
 | gap | fix | test |

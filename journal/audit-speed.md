@@ -1,5 +1,7 @@
 # The audit and the rest of a run's fixed cost
 
+**Status.** Partly replaced. The audit no longer maps its files or holds all records; see [audit-streaming](audit-streaming.md).
+
 ## Problem
 
 On 16 threads a Lindmere day has 2.6 s, and the audit alone took 0.3 to 0.4 s on at most two. It sorted 1.8 million lease

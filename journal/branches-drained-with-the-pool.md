@@ -1,5 +1,7 @@
 # Branches that drained with a pool passed for a cloudburst
 
+**Status.** Replaced. [rain-permits](rain-permits.md) replaced the cloudburst reserve and its draws on overflow shares, and with them the detector that this entry corrects.
+
 **Found by** `fault_search --orders` seed 37. A site released 5,646 L/s against a holding of 468, at a true runoff of 231 L/s.
 
 **Cause.** Its pool reached through its branches' open gates. When it opened, they drained too, and reported 1,140 L/s of that as runoff. The site's own runoff

@@ -1,5 +1,7 @@
 # Freeing storage ahead of a cloudburst
 
+**Status.** Replaced. [rain-permits](rain-permits.md) removed the reserve and the overflow shares. The flood flow remains.
+
 ## The problem
 
 Empty pipes damp a peak, and control fills them on the rising limb. In `cloudburst-floods-streets` that added about 800 m3 of

@@ -1,5 +1,7 @@
 # One clock for pacing, ages and replay protection
 
+**Status.** Partly replaced. The clock remains, but [one-program](one-program.md) replaced the AES-CMAC datagrams with a deployment's transport.
+
 ## Problem
 
 A thousand machines must pace one storm, count network delay in each frame's age, and refuse replayed datagrams. Any of them

@@ -1,5 +1,7 @@
 # Commands on a frozen level prolonged a dry run
 
+**Status.** A PLC without the cut-out or *return* is no longer driven; see [control-block-version-2](control-block-version-2.md) and [plc-acceptance-test](plc-acceptance-test.md).
+
 **Found by** reading the known issues. Under a PLC without the cut-out, a pump ran dry for 129 s in a test, although the heartbeat had stopped at the fourth repeat.
 
 **Cause.** Until the fifteenth repeat the guard went on commanding, and each applied command restarts the watchdog.

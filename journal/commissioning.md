@@ -1,5 +1,7 @@
 # A control tree and shares from a real network
 
+**Status.** Partly replaced. Routes, capacities and shares now come from a trial run; see [commissioning-by-trial](commissioning-by-trial.md).
+
 ## Problem
 
 Leases need one parent for each site, and shares that fit every bottleneck. Models have loops, flow splits, pipes drawn

@@ -1,5 +1,7 @@
 # Concurrent faults and concurrent operators
 
+**Status.** Fixed. See [historian-checksums](historian-checksums.md) for flipped bits, [historian-catch-up](historian-catch-up.md) for the slow catch-up, and [audit-rollback-during-plant-outage](audit-rollback-during-plant-outage.md) for the unexplained gap.
+
 ## Problem
 
 The chaos test injects one fault at a time, and gives each gate one operator. The fault search submits orders from inside the

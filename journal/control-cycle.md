@@ -1,5 +1,7 @@
 # The cost of a decision
 
+**Status.** Partly replaced. [site-loop](site-loop.md) deleted the actuator bank and its shortcut around the guard.
+
 ## Problem
 
 The law, the estimator, the guard and the actuator bank took about 15% of the closed loop: 6.7 million decisions in a day of

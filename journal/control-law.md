@@ -1,5 +1,7 @@
 # The pressure law, and where the spill goes
 
+**Status.** Replaced by [demand-curves](demand-curves.md). This is the first release's law, and its parameters no longer exist.
+
 ## Problem
 
 On EPA SWMM a tuned central rule spills 592,500 m3 over Lindmere's six storms and the local rule 694,394. The mesh has to

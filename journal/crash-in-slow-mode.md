@@ -1,5 +1,7 @@
 # A crash in dry weather raised no alarm for half an hour
 
+**Status.** Partly replaced. In dry weather sites now follow the slower schedule of [rest-in-dry-weather](rest-in-dry-weather.md).
+
 **Found by.** The manual had it as a limit.
 
 **How it showed.** A site that crashed before light rain could be missed for 33 minutes.

@@ -1,5 +1,7 @@
 # One flipped bit stopped the historian for good
 
+**Status.** A flipped bit that leaves a plausible row is now found; see [row-checksums](row-checksums.md).
+
 **Found by** the independent test of earlier leads. 25 of 200 single-bit flips in the table `statuses` made the historian exit at every
 start, so no lockout could be given. `backup` called that store verified, and replaced an intact backup with one that did not restore.
 

@@ -1,5 +1,7 @@
 # Serving the dashboard
 
+**Status.** Partly replaced. [logins](logins.md) replaced the key, except for a cluster on loopback.
+
 ## Problem
 
 `watch` shares a machine with the historian and perhaps with 2,400 controllers, and 50 viewers must cost them no deadline.

@@ -1,5 +1,7 @@
 # A delayed pump start counted twice
 
+**Status.** Replaced. Under [control-block-version-2](control-block-version-2.md) the PLC retains its starts, and the controller's copy of them is gone.
+
 ## How it showed
 
 The independent test of the latest fixes restarted a PLC that counts a start once the pump runs, 7 s after the command. After

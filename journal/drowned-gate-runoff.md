@@ -1,5 +1,7 @@
 # Noise across a drowned gate passed for a cloudburst
 
+**Status.** Partly replaced. [rain-permits](rain-permits.md) replaced the cloudburst reserve and its draws on overflow shares. The estimate of the outflow's error remains, and the revocation by runoff uses it.
+
 **Found by** the fault search. `--orders` seed 57000159 and `--races` seeds 60100468 and 60103007 broke P4, because a site drew on its overflow share for 31 minutes in light rain.
 
 ## How we looked

@@ -1,5 +1,7 @@
 # Draining gates overflow in dry weather
 
+**Status.** Open. At the defaults the median run of `steep-gates-drain-too-far` now does no harm, so the expected failure is `test_known_harm`.
+
 **Found by** running `steep-gates-drain-too-far` with other radio seeds. It is not fixed.
 
 **Cause**, in the one run that was traced. Gates in series opened together, and sent 0.8 m3/s toward an overflow that passes 0.27. Each reach between them offered its own free volume,

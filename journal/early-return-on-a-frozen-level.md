@@ -1,5 +1,7 @@
 # Failed attempt: returning pumps early on a frozen level
 
+**Status.** A PLC without the cut-out or *return* is no longer driven; see [control-block-version-2](control-block-version-2.md) and [plc-acceptance-test](plc-acceptance-test.md).
+
 Under a PLC without the cut-out, a pump runs dry for 80 s on a frozen level. Commit 3ffeb36 returned it to the PLC at the seventh repeat, which
 ended the run within 45 s. The independent test in the field found three faults of that, and it was undone:
 

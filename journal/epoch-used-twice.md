@@ -1,5 +1,7 @@
 # An epoch was used twice
 
+**Status.** Partly replaced. [epochs-and-clocks](epochs-and-clocks.md) has today's rule for epochs, in which a clock only raises one.
+
 **Found by.** The independent tests of the log, of the operator's tools and of the PLC interface.
 
 **How it showed.** After going live on a new controller, after a PLC and a controller were replaced, or from an old disk, a

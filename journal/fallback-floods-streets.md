@@ -1,5 +1,7 @@
 # The fallback flooded streets
 
+**Status.** Partly replaced. The handover remains, but a site with a live neighbour now forms an island ([islands](islands.md)), and [rain-permits](rain-permits.md) replaced the forecast of cloudbursts.
+
 **Found by** the independent test of the study tools, and by the sweep. Under the default policy, a radio failure before a cloudburst
 added 505 m3 of flooding against a limit of 6. The policy `local` also added river spill and dry-weather overflow, broke P4 and wore gates.
 

@@ -1,5 +1,7 @@
 # How much spill can be avoided at all
 
+**Status.** Partly replaced. The bounds remain, but [linear-program](linear-program.md) replaced the search.
+
 A prototype's maximum flow, with every pipe fillable and instant travel, gave 256,943 m3 over Lindmere's six storms, where
 the best rule spills about 590,000. Counting only level pools gave 499,192, which is no bound, because flowing water is
 stored too. The aim was to narrow that gap from both sides without giving up the guarantee. Figures are in m3.

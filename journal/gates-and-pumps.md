@@ -1,5 +1,7 @@
 # Holding a level near the limit with 12 reversals an hour
 
+**Status.** Replaced. These are the first release's drivers; see [release-governor](release-governor.md) and [pump-stations](pump-stations.md).
+
 ## Problem
 
 The last 0.35 m under the safety limits is worth 9% of the spill. But there the pipes are full, so only a chamber of 10 to

@@ -1,5 +1,7 @@
 # The faster of a site's two gates reversed 25 times an hour
 
+**Status.** Fixed. [throttled-beside-free-volume](throttled-beside-free-volume.md) fixed the added spill of `slow-gate-adds-spill`.
+
 **Found by** the independent test of studies, with strokes of 240 s and 120 s and no fault.
 
 **Cause.** The first gate stood for all. A new target between the slow gate's position and the old target is no reversal for it, but reverses the fast gate, which has arrived.

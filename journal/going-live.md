@@ -1,5 +1,7 @@
 # Going live moves nothing
 
+**Status.** Partly replaced. The mesh now rests in dry weather ([rest-in-dry-weather](rest-in-dry-weather.md)), which ended most of the moves that this entry leaves.
+
 ## The problem
 
 Steps 1 to 4 of `docs/pilot.md`, on 12c0ac0, in dry weather: shadow mode proposed 1.0 for `G_R2` and 0.03 for `G_N3` and `G_N7`.

@@ -1,5 +1,7 @@
 # The governor meters P4's own minutes
 
+**Status.** Partly replaced. The governor remains, but [rain-permits](rain-permits.md) replaced the cloudburst reserve and its draws on overflow shares.
+
 ## The problem
 
 [The first governor](release-governor.md) estimated the exempt flow with filters, and kept their peak for the look-back. Under `local`,

@@ -1,5 +1,7 @@
 # A handover cleared `stuck_actuator`, and broke P4 under an older PLC program
 
+**Status.** Partly replaced. [control-block-version-2](control-block-version-2.md) requires *return*, so the return by the watchdog is gone.
+
 The independent test of the handover found both.
 
 | how it showed | cause | fix | test |

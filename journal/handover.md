@@ -1,5 +1,7 @@
 # A planned restart hands its state over
 
+**Status.** Not in the product. In today's code and manual, a handover is a site's return of its actuators to the PLC; see [fallback-floods-streets](fallback-floods-streets.md).
+
 **This design was built and then left out.** It only lowers the spill of a restart in a storm, which the manual advises against, and no fix
 rests on it. It copies the lease state between processes as raw bytes, so every correction of that state would have needed a format of
 its own. `benchmarks/outage_cost.py` went with it. The rest of this page describes what was built.

@@ -1,5 +1,7 @@
 # The independent check, after the speed work
 
+**Status.** Finding 2, an emptied disk without a second copy, is fixed; see [log-replicas](log-replicas.md).
+
 ## Problem
 
 The speed work rewrote the send schedule, idle samples, the upload, operators' orders, the disk layer, the plant's sampling

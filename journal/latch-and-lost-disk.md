@@ -1,5 +1,7 @@
 # An override resumed after a latch, at a controller that had lost its disk
 
+**Status.** Replaced. [control-block-version-2](control-block-version-2.md) and [order-outcomes](order-outcomes.md) removed this inference from the PLC's registers, and the expected failures that it left.
+
 **Found by.** The independent test of the record of orders.
 
 **How it showed.** While a controller was down and lost its disk, a latch was set and cleared at the site, and the PLC zeroed the orders. The

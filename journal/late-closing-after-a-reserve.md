@@ -1,5 +1,7 @@
 # A gate closes late after a cloudburst reserve
 
+**Status.** No longer open. [rain-permits](rain-permits.md) replaced the cloudburst reserve and its draws on overflow shares.
+
 **Found by** `fault_search --devices` seed 192001532. Its city breaks P4 without any fault too, in 7 of 80 radio seeds. With the storage trial, none of 40 does.
 
 **Cause.** When a reserve ends, the governor keeps the gate open for nearly all the time and volume that P4 tolerates. In this steep sewer, closing then raises the

@@ -1,5 +1,7 @@
 # Holding a level within P4 and the limits on wear
 
+**Status.** Partly replaced. [release-governor](release-governor.md) and [governor-minutes](governor-minutes.md) replaced this gate driver, and dealt with what it leaves.
+
 ## The problem
 
 A full site may pass only its true inflow, and only within 0.3 m or 15% of its limit. A gate may reverse 12 times an hour. In a

@@ -1,5 +1,7 @@
 # Ten limits of the manual, against the promises
 
+**Status.** Out of date. `watch` now has TLS and accounts ([logins](logins.md)), and [meter-interval-classes](meter-interval-classes.md) settled the meters' open bugs.
+
 An independent review asked of each whether it breaks a promise, and whether a fix exists. It read the code and the manual, and attacked nothing.
 The verdicts are model-labelled.
 

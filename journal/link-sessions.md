@@ -1,5 +1,7 @@
 # Replay protection and a frame's age without a shared clock
 
+**Status.** Partly replaced. The cluster now uses these sessions too; see [one-program](one-program.md).
+
 ## Problem
 
 P1 needs an upper bound on the age of every frame, pauses included. The cluster gets that, and its replay protection, from the

@@ -1,5 +1,7 @@
 # A lockout prolonged another pump's dry run on a frozen level
 
+**Status.** A PLC without the cut-out or *return* is no longer driven; see [control-block-version-2](control-block-version-2.md) and [plc-acceptance-test](plc-acceptance-test.md).
+
 **Found by** the independent test of the record of orders: 102 s in place of 80 s, under a PLC without the cut-out.
 
 **Cause.** Only the watchdog ends such a run, and a lockout, which must not wait, restarts it.

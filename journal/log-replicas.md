@@ -1,5 +1,7 @@
 # A second copy of every acknowledged record
 
+**Status.** Partly replaced. Replicas are now bounded ([replica-window](replica-window.md)) and written before the acknowledgement ([acknowledge-after-replication](acknowledge-after-replication.md)).
+
 ## Problem
 
 An acknowledged record was on its site's ring and in the historian. After the site's disk was replaced, nothing made a new second

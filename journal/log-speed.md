@@ -1,5 +1,7 @@
 # The cost of the log, the upload and the historian
 
+**Status.** Partly replaced. Statuses no longer pass through the spools ([status-traffic](status-traffic.md)), and orders follow their route ([orders-in-parallel](orders-in-parallel.md)).
+
 ## Problem
 
 287,000 records a day took about a sixth of the closed loop. The aim was a quarter of that, 0.7 s. **It was missed**: the

@@ -1,5 +1,7 @@
 # Getting records to the historian
 
+**Status.** Partly replaced. Statuses no longer pass through the spools ([status-traffic](status-traffic.md)), and orders follow their route ([orders-in-parallel](orders-in-parallel.md)).
+
 ## Problem
 
 Up to 8 hops on Lindmere, each of 3-5 s and 15-30% loss, with 106 bytes a frame and 32 KiB of RAM a site. Relays must

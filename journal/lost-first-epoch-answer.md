@@ -1,5 +1,7 @@
 # A lost datagram cost a new site its first epoch
 
+**Status.** Partly replaced. [epochs-and-clocks](epochs-and-clocks.md) has today's rule for epochs, in which a clock only raises one.
+
 **Found by** the independent test of the operator's tools.
 
 Under 30% loss, 11 of 30 new sites took an epoch from the clock, in which a site does not measure its gauges' offsets.

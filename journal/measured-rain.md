@@ -1,5 +1,7 @@
 # Defects in measured rain
 
+**Status.** Partly replaced. [ambiguous-rain](ambiguous-rain.md) has today's rules for gaps and flags.
+
 ## Problem
 
 `rain.csv` holds each value until the next row. That suits a design storm, and turns each defect of a gauge's record into rain.

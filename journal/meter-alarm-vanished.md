@@ -1,5 +1,7 @@
 # A meter fault left the alarm list unacknowledged
 
+**Status.** Fixed. [meter-alarm-repeated](meter-alarm-repeated.md) fixed the open case.
+
 **Found by.** The independent test of orders.
 
 **How it showed.** After a meter's reset while its controller was off, the alarm vanished after 15 minutes.

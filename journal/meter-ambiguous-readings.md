@@ -1,5 +1,7 @@
 # Meter faults that the readings cannot show
 
+**Status.** No longer open. [meter-interval-classes](meter-interval-classes.md) reports such intervals as suspect, and [meter-quality](meter-quality.md) adds the signals that tell two of them apart.
+
 Each open fault has the same samples as a history with another true volume, so no rule on them is right for both. `MeteringKnownBugs` has the tests.
 
 | fault | has the readings of | to mark it would also mark |

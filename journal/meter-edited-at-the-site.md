@@ -1,5 +1,7 @@
 # An edit at the site was booked as a spill
 
+**Status.** Replaced. An id for each meter replaced the fingerprint ([meter-quality](meter-quality.md)), and such a step is now suspect ([meter-interval-classes](meter-interval-classes.md)).
+
 **Found by.** The independent test of the operator's tools.
 
 **How it showed.** An `offset` that was raised by 5 in a site's own file booked 5 m3 as exact. So did a `scale`, or another PLC's address.

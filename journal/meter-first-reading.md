@@ -1,5 +1,7 @@
 # A wrong offset was booked at a first reading, and across an upgrade
 
+**Status.** Replaced. An id for each meter replaced the fingerprint ([meter-quality](meter-quality.md)), and such a step is now suspect ([meter-interval-classes](meter-interval-classes.md)).
+
 **Found by** the independent test of the operator's tools.
 
 **How it showed.** An `offset` that was 5 too high at commissioning booked 5 m3 as an exact spill. So did one that was edited while a controller of 8a19843 was being upgraded.

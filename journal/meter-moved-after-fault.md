@@ -1,5 +1,7 @@
 # A move or a new name still doubled a meter
 
+**Status.** Partly replaced. One replay now orders all of a meter's readings; see [meter-interval-classes](meter-interval-classes.md) and [meter-checkpoints](meter-checkpoints.md).
+
 **Found by.** The independent test of the changes to meters.
 
 **How it showed.** If the old site's register showed 0 before the move, 100 m3 were booked twice. The new site also trusted a meter that had

@@ -1,5 +1,7 @@
 # A move under a wrong clock doubled a spill
 
+**Status.** Replaced. [meter-interval-classes](meter-interval-classes.md) replaced these rules of the ledger, and settled what they left open.
+
 **Found by.** The independent test of the connectors.
 
 **How it showed.** A site whose clock was 30 minutes ahead logged 60 m3. After a move and 30 m3 more, the total was 150 m3.

@@ -1,5 +1,7 @@
 # A meter that moved to another site was booked twice
 
+**Status.** Partly replaced. One replay now orders all of a meter's readings; see [meter-interval-classes](meter-interval-classes.md) and [meter-checkpoints](meter-checkpoints.md).
+
 **Found by.** The independent test of the PLC connector, and that of the operator's tools.
 
 **How it showed.** After 40 m3, a move and 2 m3 more, `spills.csv` and `records` had 82 m3 and two counted spills. The outfall of an added

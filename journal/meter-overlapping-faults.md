@@ -1,5 +1,7 @@
 # Overlapping meter faults booked or lost water
 
+**Status.** Replaced. [meter-interval-classes](meter-interval-classes.md) replaced these rules of the ledger, and settled what they left open.
+
 **Found by.** `RegisterProperty`, a new property test over register types, and the device search with faults of up to an hour.
 
 **How it showed.** 3,624 of the first 10,000 seeds failed, 125 of them with water that never spilled. In device seed 100000102, a PLC showed

@@ -1,5 +1,7 @@
 # An incomplete move of a meter gave wrong figures
 
+**Status.** Replaced. [meter-interval-classes](meter-interval-classes.md) replaced these rules of the ledger, and settled what they left open.
+
 **Found by** the independent test of the connectors. The old site missed the `apply`, so both sites read the meter.
 
 | how it showed | cause | fix | test |

@@ -1,5 +1,7 @@
 # A restart in a spill lost what an earlier reset had taken off
 
+**Status.** Replaced. [meter-interval-classes](meter-interval-classes.md) replaced these rules of the ledger, and settled what they left open.
+
 **Found by.** The independent test of the PLC connector.
 
 **How it showed.** After a reset at 100 m3, a later spill of 300 m3 with a restart in it was booked as 200 m3.

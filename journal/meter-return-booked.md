@@ -1,5 +1,7 @@
 # The end of a wrong value was booked, or left it booked
 
+**Status.** Replaced. [meter-interval-classes](meter-interval-classes.md) replaced these rules of the ledger, and settled what they left open.
+
 **Found by.** The independent test of the connectors.
 
 **How it showed.** In dry weather, 65.5 m3 stayed booked after a wrong value that followed 20 s without samples, and after a return from two falls. A wrong value across the

@@ -1,5 +1,7 @@
 # Wrong values across an outage were booked
 
+**Status.** Replaced. [meter-interval-classes](meter-interval-classes.md) replaced these rules of the ledger, and settled what they left open.
+
 **Found by** `fault_search --devices`. Each seed is now a test.
 
 | seed | how it showed | cause | fix |

@@ -1,5 +1,7 @@
 # A wrong value within a spill stayed booked, and a true last count was retracted
 
+**Status.** Replaced. [meter-interval-classes](meter-interval-classes.md) replaced these rules of the ledger, and settled what they left open.
+
 **Found by** the tests of meters, and `fault_search --devices`, seeds 72000607 and 92001449.
 
 **How it showed.** A register that was off by 65,536 litres for 400 s of a spill of 36 m3 booked about 100 m3, in either direction. A restored count that took off one count made the last count of a spill unknown.

@@ -1,5 +1,7 @@
 # A wrong value stayed booked after the meter took it back
 
+**Status.** Replaced. [meter-interval-classes](meter-interval-classes.md) replaced these rules of the ledger, and settled what they left open.
+
 **Found by.** The tests of meters, and `RegisterProperty`.
 
 **How it showed.** A register that read 65,536 litres too high for 100 s booked 65.5 m3 for good. A false 0 when a wrap was due booked

@@ -1,5 +1,7 @@
 # A true wrap onto 0 was retracted
 
+**Status.** Replaced. [meter-interval-classes](meter-interval-classes.md) replaced these rules of the ledger, and settled what they left open.
+
 **Found by** `fault_search --devices`, seeds 72000074, 84000102 and 84000930, and `RegisterProperty`, seeds 108784 and 160043.
 
 **How it showed.** A total fell by 1 to 5 m3 of true water, when a count wrapped exactly onto 0 and its site then rebooted. A spill that began as a false 0 ended, and wrapped within a minute, was unknown.

@@ -1,5 +1,7 @@
 # Meters that lie
 
+**Status.** Partly replaced. The site's tracker remains, but [meter-interval-classes](meter-interval-classes.md) replaced the ledger's rules.
+
 ## Problem
 
 `MeterTracker` ran only in a deployment. It kept the highest reading and a carry on the site's disk, and took a fall below half for a

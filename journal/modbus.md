@@ -1,5 +1,7 @@
 # The PLC's contract, and libmodbus
 
+**Status.** Partly replaced. See [control-block-version-2](control-block-version-2.md) for the control block, [meters](meters.md) for totalisers, and [epochs-and-clocks](epochs-and-clocks.md) for boots.
+
 ## What the PLC must know
 
 The modelled I/O module shares the run's clock. Asking a real PLC for 64-bit wall time would make safety depend on its clock being

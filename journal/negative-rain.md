@@ -1,5 +1,7 @@
 # A flag of -999 in a gauge's file was accepted
 
+**Status.** Partly replaced. [ambiguous-rain](ambiguous-rain.md) has today's rules for flags.
+
 **Found by** the independent cases of input. The two plants differed by 23% with no warning, although the manual says that a negative rate is refused.
 
 **Cause.** The check for missing-data flags knew only positive ones. `rain.csv` has a range check of its own, and a model's gauges had none.

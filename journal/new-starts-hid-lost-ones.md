@@ -1,5 +1,7 @@
 # A PLC's new starts hid those that it had lost
 
+**Status.** Replaced. Under [control-block-version-2](control-block-version-2.md) the PLC retains its starts, and the controller's copy of them is gone.
+
 **Found by** the independent test of the record, which got up to 11 starts in 28 minutes from a PLC that does not retain its counters.
 
 **Cause.** A count about as high as the copy passed for retained, although it held only starts since the power-up. A replaced PLC whose clock read over an hour was not examined.

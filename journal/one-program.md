@@ -1,5 +1,7 @@
 # The field program is the tested program
 
+**Status.** Partly replaced. [epochs-and-clocks](epochs-and-clocks.md) has today's rule for epochs, in which a clock only raises one.
+
 ## Problem
 
 About 2,700 lines ran only in a deployment: boots, link sessions, meters and the historian's service. No fault seed and no

@@ -1,5 +1,7 @@
 # Two open errors of the dashboard
 
+**Status.** Both are fixed; see [cut-off-after-a-detour](cut-off-after-a-detour.md) and [site-latch-end-times](site-latch-end-times.md).
+
 The independent test of the latest fixes found both. Each has a test in `ExpectedFailure`, and no fix has been tried.
 
 ## Cut off after a detour

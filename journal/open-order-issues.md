@@ -1,5 +1,7 @@
 # Why some bugs of orders stay open
 
+**Status.** No longer open. [control-block-version-2](control-block-version-2.md) and [order-outcomes](order-outcomes.md) fixed these bugs, or made them part of the fault model.
+
 The control block of version 2 and [recorded outcomes](order-outcomes.md) have since fixed these, or made them part of the fault model.
 
 | bug | the history that looks the same, and needs the other result | what a fix would take |

@@ -1,5 +1,7 @@
 # What a new test of the order fixes found
 
+**Status.** Replaced. [control-block-version-2](control-block-version-2.md) and [order-outcomes](order-outcomes.md) removed this inference from the PLC's registers, and the expected failures that it left.
+
 ## How it showed
 
 Independent tests of the fixes first found six faults. The release of an override cleared a latch that was set at the site a moment

@@ -1,5 +1,7 @@
 # Tests of orders that checked too little
 
+**Status.** Replaced. [control-block-version-2](control-block-version-2.md) removed the expected failure, and the tests of version 1's latch.
+
 **Found by.** A review of the tests that the fixes of orders had changed.
 
 | test | fault | change |

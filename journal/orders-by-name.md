@@ -1,5 +1,7 @@
 # A lockout ends only by name
 
+**Status.** Partly replaced. Lockouts still end by name, but [control-block-version-2](control-block-version-2.md) and [order-outcomes](order-outcomes.md) replaced the registers and the derived states.
+
 This replaces the ids and precedence of [orders-in-force.md](orders-in-force.md) and [orders.md](orders.md).
 
 ## Problem

@@ -1,5 +1,7 @@
 # Where an order lives, and what acknowledges it
 
+**Status.** Mostly replaced. The gateways' copies remain, but see [orders-by-name](orders-by-name.md) for ids and precedence, and [order-outcomes](order-outcomes.md) for states.
+
 ## Problem
 
 Faults caused from outside the run broke three things on the released code, with a clean audit each time.

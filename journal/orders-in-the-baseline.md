@@ -1,5 +1,7 @@
 # Orders in the baseline acquitted harmful runs
 
+**Status.** Fixed. [override-cycled-a-gate](override-cycled-a-gate.md) ended the cycling that this entry leaves open.
+
 **Found by** the independent test of control, once `passive` obeyed orders.
 
 - `harm` accepted a baseline with orders that the run lacked, and the baseline's extra spill hid the harm. A baseline with orders must now have the run's faults and orders (`test_a_baseline_with_orders_that_the_run_lacks_is_refused`).

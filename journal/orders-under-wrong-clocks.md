@@ -1,5 +1,7 @@
 # Three wrong clocks changed orders
 
+**Status.** Replaced. The historian no longer derives an order's state from dates; see [order-outcomes](order-outcomes.md).
+
 **Found by.** The independent test of clients' records.
 
 | how it showed | cause | fix | test in `OrderClocks` |

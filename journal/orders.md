@@ -1,5 +1,7 @@
 # Orders across the historian's faults
 
+**Status.** Mostly replaced. The gateways' copies remain, but see [orders-by-name](orders-by-name.md) for ids and precedence, and [order-outcomes](order-outcomes.md) for states.
+
 ## Problem
 
 A review found two faults. The historian remembered a request's nonce only in memory, so a restart between storing and

@@ -1,5 +1,7 @@
 # What failures at the peak cost
 
+**Status.** Out of date. `outage_cost.py` is gone, and `passive` now obeys orders. [power-dip](power-dip.md) and [islands](islands.md) have later measurements.
+
 `benchmarks/sweep.py --outages 2` measures two targets that had only single runs on real machines behind them. All figures are of
 12c0ac0 under `mesh`, in m3 of spill.
 

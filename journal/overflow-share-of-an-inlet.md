@@ -1,5 +1,7 @@
 # Commissioning lent an overflow that does not exist
 
+**Status.** Replaced. [rain-permits](rain-permits.md) replaced the cloudburst reserve and its draws on overflow shares. The audit keeps these rules only for the evidence of earlier releases.
+
 **Found by** the independent test of the clients. A plain run of EPA's `user3` model with `--treatment SAUBOUT` broke P4 at 0 s: overflow shares of 31 m3/s against a capacity of 0.
 
 ## Cause

@@ -1,5 +1,7 @@
 # Wrong answers just after the historian lost its disk
 
+**Status.** Partly replaced. The quorum that it rejects was built for three or more gateways; see [overrides-and-a-dead-gateway](overrides-and-a-dead-gateway.md).
+
 **Found by.** `fault_search --orders`, seeds 61005702 and 61006397.
 
 | how it showed | cause | fix | test |

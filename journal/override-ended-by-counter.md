@@ -1,5 +1,7 @@
 # Three ways in which the PLC's counter ended an override
 
+**Status.** Replaced. [control-block-version-2](control-block-version-2.md) and [order-outcomes](order-outcomes.md) removed this inference from the PLC's registers, and the expected failures that it left.
+
 **Found by.** `fault_search --plc-programs`, seed 331, and two leads of the independent test of orders.
 
 | how it showed | cause | fix |

@@ -1,5 +1,7 @@
 # Restarts, upgrades and slow commits changed an override
 
+**Status.** Replaced. [control-block-version-2](control-block-version-2.md) and [order-outcomes](order-outcomes.md) removed this inference from the PLC's registers, and the expected failures that it left.
+
 ## How it showed
 
 The manual admitted that a restart of a PLC's clock ends an override, as in `fault_search --plc-programs`, seeds 95, 101 and 170.

@@ -1,5 +1,7 @@
 # A restored lockout ended an override for good
 
+**Status.** Replaced by [control-block-version-2](control-block-version-2.md). A released lockout can still latch again after an old disk and a new PLC, and is then shown as `restored`.
+
 **Found by.** The independent test of the record of orders.
 
 **How it showed.** After a lockout, its release and an override, the controller returned with a disk from the time of the lockout, and with a new

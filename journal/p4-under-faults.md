@@ -1,5 +1,7 @@
 # P4 broke under random faults
 
+**Status.** Partly replaced. The governor remains, but [rain-permits](rain-permits.md) replaced the cloudburst reserve and its draws on overflow shares.
+
 **Found by** the fault search: about 1 seed in 5,000. Each seed below is now a test, `FaultSearch.P4Regression*`. A seed is chaotic, so any change of the law can make it pass.
 Only those marked * still failed just before their own fix; the other causes are read from the traces of the failing runs.
 

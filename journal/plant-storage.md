@@ -1,5 +1,7 @@
 # Where the native plant stores water
 
+**Status.** Partly replaced. The orifice chambers are now off by default (`orifice_storage`), and [steep-conduits](steep-conduits.md) fixed the storage of steep pipes.
+
 **Problem.** Control works by filling pipes, so the plant's storage is the result. The first solver gave each node half
 of each pipe, as the prototype did. Passive spill was within 1% of SWMM's, which hid the fault: under a central rule that
 held water back, `frontal` spilled 127,000 m3 by 6.5 h against SWMM's 91,000, at the same depths.

@@ -1,5 +1,7 @@
 # Two mistakes in the pump limits at a return
 
+**Status.** Partly replaced. [control-block-version-2](control-block-version-2.md) requires *return*, so the return by the watchdog is gone.
+
 The second independent test of orders found both in [the return](return-to-own-operation.md) of a pump that is left to the model.
 
 | how it showed | cause | fix | test in `ReturnTest` |

@@ -1,5 +1,7 @@
 # Pump stations after faults, and what their runs do downstream
 
+**Status.** Partly replaced. The governor remains, but [rain-permits](rain-permits.md) replaced the cloudburst reserve and its draws on overflow shares.
+
 Pairs of figures are `mesh` / `local`. Storms are those of `benchmarks/sweep.py` on 60 sites, one run each, and other parts of the
 law changed between the measurements. Counts of rare events are chaotic: a difference of one or two is noise.
 

@@ -1,5 +1,7 @@
 # Two kinds of pump made control harmful in dry weather
 
+**Status.** The empty inlet is fixed; see [throttled-beside-free-volume](throttled-beside-free-volume.md). The overflow of pump runs is a known issue; see [overflow-of-pump-runs](overflow-of-pump-runs.md).
+
 | found by | symptom | cause | fix | test |
 | --- | --- | --- | --- | --- |
 | the independent test of studies | A tank above a stepped pump fills with sewage, and stays full. | The well kept at most 80% of its volume as head for its outlet. The step that passes the dry-weather flow lay higher. | The head for 1.5 times that flow may take 95%. | `ItsWellFillsToTheStep` |

@@ -1,5 +1,7 @@
 # Rain permits: which rule, and what it replaced
 
+**Status.** Partly replaced. Permits remain, but [graded-revocations](graded-revocations.md) replaced the level, the thresholds and the times.
+
 ## Problem
 
 At 839d36b the storage trial kept 2 of Lindmere's 960 actuators, and the default cut its six storms' spill by 1%. Storing without the trial floods streets in cloudbursts.

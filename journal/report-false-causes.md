@@ -1,5 +1,7 @@
 # The report gave false reasons for moves
 
+**Status.** Replaced by [causes-that-agree-with-their-figures](causes-that-agree-with-their-figures.md).
+
 **Found by.** The independent test of the pages.
 
 **How it showed.** "The sewer downstream has free volume" at a downstream pressure of 100%, and "too full" at 0%: 1,861 of 102,840 commands.

@@ -1,5 +1,7 @@
 # A quick restart erased an override
 
+**Status.** Replaced. [control-block-version-2](control-block-version-2.md) and [order-outcomes](order-outcomes.md) removed this inference from the PLC's registers, and the expected failures that it left.
+
 **Found by** the independent test of the field fixes, which restarted a controller in the sample period in which it had stored an override.
 The new boot erased it. After the end of a site's latch, the same restart let an override from before the latch act.
 

@@ -1,5 +1,7 @@
 # A restore latched a released lockout again
 
+**Status.** A flipped bit that leaves a plausible row is now found; see [row-checksums](row-checksums.md).
+
 ## How it showed
 
 The independent test of the latest fixes flipped a bit in the row of a release in the only backup. After `restore

@@ -1,5 +1,7 @@
 # Changing shares while water flows
 
+**Status.** The warm start that it proposes was built and left out; see [handover](handover.md).
+
 ## Problem
 
 Sites change one at a time, and any of them may be cut off for days. In every mixture of two versions, no pipe may be promised more

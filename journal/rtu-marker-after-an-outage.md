@@ -1,5 +1,7 @@
 # An outage switched the RTU marker off
 
+**Status.** Replaced. The delimiters of [late-rtu-response](late-rtu-response.md) replaced the markers.
+
 **Found by** the independent test of the record of orders. A PLC started 40 s after its controller. Two stalls, 15 minutes later, stored the
 meter's register as the level.
 

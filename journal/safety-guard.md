@@ -1,5 +1,7 @@
 # Where the guard keeps its memory
 
+**Status.** Partly replaced. The PLC still holds the guard's memory, but [control-block-version-2](control-block-version-2.md) changed how it holds lockouts and starts.
+
 ## Problem
 
 Minimum run, minimum rest, starts per hour and lockouts must hold across restarts, and a disk may come back empty or old.

@@ -1,5 +1,7 @@
 # A damaged schema or interior page cost a restore every row below it
 
+**Status.** Fixed. [salvage-trusted-the-cell-count](salvage-trusted-the-cell-count.md) fixed both open cases.
+
 **Found by** the independent test of the store, with flipped bits and zeroed pages.
 
 **How it showed.** One flipped bit in the schema's text, or a zeroed first page, made `restore` merge nothing of the replaced store. A zeroed interior page of

@@ -1,5 +1,7 @@
 # A second power cut ended an override
 
+**Status.** Replaced. [control-block-version-2](control-block-version-2.md) and [order-outcomes](order-outcomes.md) removed this inference from the PLC's registers, and the expected failures that it left.
+
 ## How it showed
 
 The independent test of the latest fixes cut a site's power twice. After the second cut the override was erased, and still

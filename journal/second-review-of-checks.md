@@ -1,5 +1,7 @@
 # Review of the checks that changed after `8a19843`
 
+**Status.** Its open bugs have later entries: [wet-well-cycle-as-harm](wet-well-cycle-as-harm.md), [meter-interval-classes](meter-interval-classes.md), [override-answers](override-answers.md) and [dry-weather-surges](dry-weather-surges.md).
+
 By the independent review of checks, a model that wrote none of them, at `0a39f8f`. It ran nothing under the sanitizers.
 
 | check | verdict | evidence, and what changed |

@@ -1,5 +1,7 @@
 # When a site sends
 
+**Status.** Partly replaced. The mesh now sends no control frames in dry weather; see [rest-in-dry-weather](rest-in-dry-weather.md).
+
 ## Problem
 
 News from the inlet must cross 9 hops in under 60 s, and the hops alone take 36 s. Each loses 15% to 30% of frames, in

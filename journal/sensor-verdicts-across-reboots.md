@@ -1,5 +1,7 @@
 # A reboot made a faulty sensor trusted again
 
+**Status.** Partly replaced. A pump's starts are now only in the PLC ([control-block-version-2](control-block-version-2.md)), and a suspended override outlasts a boot ([resume-delay-after-a-boot](resume-delay-after-a-boot.md)).
+
 **Found by** the independent test of the record. A float had contradicted a gauge that read 0.8 m low. 20 s after a restart, the controller closed a gate above `max_depth_m`.
 
 **Cause.** Only the verdict on drift was on the disk. Tests showed the same takeover on a gauge that was frozen, dead at zero, intermittent or alternating.

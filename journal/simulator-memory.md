@@ -1,5 +1,7 @@
 # One thread: the closed loop is bound by memory and by its own breadth
 
+**Status.** Partly replaced. [site-loop](site-loop.md) and [simulator-repacking](simulator-repacking.md) replaced the two arenas and the prefetches.
+
 ## Problem
 
 The first complete version took 56 s for a day of `cells` on a loaded machine, where EPA SWMM took 155 s and the budget was

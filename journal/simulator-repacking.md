@@ -1,5 +1,7 @@
 # Repacking the simulator after the redesign
 
+**Status.** Partly replaced. Dry days were thinned by [rest-in-dry-weather](rest-in-dry-weather.md), and long runs are split by [study-segments](study-segments.md).
+
 ## Problem
 
 With the new law, statuses and site loop, a development build took 40 s for Lindmere's `cells` beside the 12.5 s of the released,

@@ -1,5 +1,7 @@
 # A site's latch was listed with wrong end times
 
+**Status.** Replaced. The site now logs each end as an outcome; see [order-outcomes](order-outcomes.md).
+
 **Found by.** The independent test of the order fixes.
 
 **How it showed.** A latch that was cleared at the site was listed as ended when it began. The override that it had ended was listed

@@ -1,5 +1,7 @@
 # An old release cleared a latch that was set at the site
 
+**Status.** Replaced. [control-block-version-2](control-block-version-2.md) and [order-outcomes](order-outcomes.md) removed this inference from the PLC's registers, and the expected failures that it left.
+
 ## How it showed
 
 The independent test of orders cleared a latch at the site before its release arrived, and set it again 30 minutes later. The

@@ -1,5 +1,7 @@
 # One site loop, with the test rig outside it
 
+**Status.** Partly replaced. A cluster now runs the field programs themselves; see [one-program](one-program.md).
+
 ## Problem
 
 At 723307f the controller's process was the test rig: it linked the city, the radio model and the audit, killed itself on

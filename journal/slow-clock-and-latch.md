@@ -1,5 +1,7 @@
 # A slow site clock kept an outranked override
 
+**Status.** Replaced. [control-block-version-2](control-block-version-2.md) and [order-outcomes](order-outcomes.md) removed this inference from the PLC's registers, and the expected failures that it left.
+
 ## How it showed
 
 In the independent test of the latest fixes, a site's clock was an hour behind. A pending override outlived a latch at that

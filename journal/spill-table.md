@@ -1,5 +1,7 @@
 # Turning totaliser readings into a regulator's table
 
+**Status.** Partly replaced. [spill-counting-rule](spill-counting-rule.md) checked the count against its source, and a deployment's dry weather now comes from [rain-gauges](rain-gauges.md).
+
 ## Problem
 
 The historian holds cumulative readings, not spills. Loggers crash, pause and lose disks, and the table must still add up

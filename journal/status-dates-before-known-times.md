@@ -1,5 +1,7 @@
 # Statuses and outages were dated before times that they must follow
 
+**Status.** The slow clock that this entry leaves is fixed; see [status-stamps](status-stamps.md).
+
 **Found by.** The tests of the dashboard under wrong clocks.
 
 **How it showed.** After a site's clock was set back, its fresh data seemed older by the whole step. A gateway that a restarted

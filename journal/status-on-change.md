@@ -1,5 +1,7 @@
 # What statuses cost, and why they are not sent on change by default
 
+**Status.** Partly replaced. In dry weather sites now follow the slower schedule of [rest-in-dry-weather](rest-in-dry-weather.md).
+
 ## Problem
 
 Statuses take about 3 s of a storm's 21 on one thread, and 4.6 million of its 15.9 million frames. Only 14% of them differ from the

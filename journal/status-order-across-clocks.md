@@ -1,5 +1,7 @@
 # A wrong clock froze a site on the dashboard, or hid its crash
 
+**Status.** The slow clock that this entry leaves is fixed; see [status-stamps](status-stamps.md).
+
 **Found by.** The independent test of clients and connectors.
 
 **How it showed.** A status from before a clock correction, resent after an outage, froze its site for a day, and a new `high_level` showed as

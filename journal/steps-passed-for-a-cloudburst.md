@@ -1,5 +1,7 @@
 # Two kinds of step passed for a cloudburst
 
+**Status.** Replaced. [rain-permits](rain-permits.md) replaced the cloudburst reserve and its draws on overflow shares, and with them the detector that this entry corrects.
+
 **Found by** the fault search. In seeds 60002113 and 60040125 a site opened its gate on its overflow share in light rain, which breaks P4.
 
 ## Causes

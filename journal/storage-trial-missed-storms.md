@@ -1,5 +1,7 @@
 # The storage trial passed storage that floods streets
 
+**Status.** Partly replaced. The trial remains, but a site that fails it now stores under [rain-permits](rain-permits.md), so these savings are out of date.
+
 **Found by** the independent test of the trial (steady rain), and by a sweep with 2 dry hours between the moderate rain and the cloudburst:
 at the design intensity, 17 of 46 cities then flooded more than without control.
 

@@ -1,5 +1,7 @@
 # The storage trial was kinder than the law
 
+**Status.** Partly replaced. The trial remains, but a site that fails it now stores under [rain-permits](rain-permits.md), so these savings are out of date.
+
 **Found by** the sweep: at the design storm, 10 of 276 runs added flooding, such as `storage-town/60/91040`. So did 6 of 100 small cities with a relief pipe or an overflow above two gates.
 
 **Causes.**

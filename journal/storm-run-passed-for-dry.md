@@ -1,5 +1,7 @@
 # A pump station vouched for dry weather in a storm
 
+**Status.** The swinging depth in `zeta` was a bug of the plant, and is fixed; see [false-flooding-at-a-gate](false-flooding-at-a-gate.md).
+
 **Found by** a sweep: `series-pumps`, 60 sites, seed 771002, the extreme storm. The inlet's healthy gauge was suspect of drift for 70 minutes.
 
 **Cause.** Its only neighbour pumped without a pause, which held the inlet at 0.75 m. The dry-weather level below a pump includes a run, so only the station's inflow showed the storm.

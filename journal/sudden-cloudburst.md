@@ -1,5 +1,7 @@
 # A cloudburst after moderate rain floods streets
 
+**Status.** Partly replaced. Sites that fail the storage trial now store under [rain-permits](rain-permits.md), and wells are no longer limited to 55%. The remaining flooding is a known issue.
+
 **Found by** the independent test of the fallback: 90 minutes of 8 mm/h, then 20 minutes of 70 mm/h. It is reduced, not fixed.
 
 **Cause.** The moderate rain fills the storage that would damp the peak. No detector can mend that: one that knew the rain's onset would leave half of the flooding.

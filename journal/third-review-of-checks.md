@@ -1,5 +1,7 @@
 # Review of the checks that changed after `b596f85`
 
+**Status.** A review of an earlier commit. Several of its expected failures are fixed; [the known issues](../docs/known-issues.md) list those that remain.
+
 By the developer of the meters, a model, at `8ef1e88`. It wrote none of the checks in the table. A verdict without a figure is by reading; no mutations were run.
 
 | check | verdict | evidence, and what changed |

@@ -1,5 +1,7 @@
 # Three releases that nothing backed
 
+**Status.** Partly replaced. The governor remains, but [rain-permits](rain-permits.md) replaced the cloudburst reserve and its draws on overflow shares.
+
 **Found by** the fault search and a sweep of river stages. Each run is now a regression test.
 
 | run | cause | fix | test |

@@ -1,5 +1,7 @@
 # Rain that only SWMM reads was taken for no rain
 
+**Status.** Fixed. [later-storm-in-runoff-and-rdii-files](later-storm-in-runoff-and-rdii-files.md) fixed the open case, and [ambiguous-rain](ambiguous-rain.md) added a reader for these formats.
+
 **Found by** the independent test of the clients. With a NOAA gauge file, a spill in 25 mm of rain had `dry_weather=true`. After the file changed, `report` and `harm` still accepted it. Rain three days after the run counted as 4,841 m3 of final storage.
 
 **Cause.** The reader left the gauge's intensities empty, and the rain record, the checksum and `extend_without_rain` saw only those.

@@ -1,5 +1,7 @@
 # Python's verdict on harm accepted any baseline
 
+**Status.** Partly replaced. `passive` now obeys a scenario's orders; see [orders-in-the-baseline](orders-in-the-baseline.md).
+
 **Found by** the independent test of the clients. `judge_harm(run, run)` returned `none` for a run that added 342 m3 of river spill, and so did the `passive` run of another storm.
 
 **Cause.** The checks were in the `harm` command, and that of the rain read `run.json`, which a summary in Python does not have.
