@@ -69,18 +69,22 @@ struct TestSource final : WatchSource {
   std::filesystem::path get_directory() const override { return {}; }
   PageJson describe_heading() const override { return {{"scenario", name}}; }
   std::optional<uint64_t> find_deployment_id() const override { return 1; }
-  StoreLocation get_store_location() const override { return store; }
+  StoreLocation get_store_location() const override {
+    observe_store_access();
+    return store;
+  }
   std::optional<LiveClock> read_clock() const override {
     observe_read();
     return clock;
   }
-  std::unique_ptr<OrderLink> open_order_link() const override { return nullptr; }
+  std::unique_ptr<OrderLink> open_order_link() const override { throw InputError("no order link"); }
 
   City city = parse_city(test::make_small_city_texts());
   std::string name = "first scenario";
   StoreLocation store;
   LiveClock clock{kNowMs};
   std::function<void()> observe_read = [] {};
+  std::function<void()> observe_store_access = [] {};
 };
 
 class DashboardTest : public testing::Test {
@@ -152,6 +156,15 @@ TEST_F(DashboardTest, AFrequentViewerDoesNotWaitForTheNextRead) {
     std::this_thread::sleep_for(std::chrono::milliseconds(20));
   }
   EXPECT_TRUE(has_background_read);
+}
+
+TEST_F(DashboardTest, AnOrderDoesNotWaitForTheStore) {
+  source.observe_store_access = [] { ADD_FAILURE() << "a frozen server would block this order"; };
+  Dashboard dashboard(std::make_unique<TestSource>(source));
+  const HttpResponse response = dashboard.handle_request(
+      {.method = "POST", .target = "/api/orders", .body = R"({"asset": "G", "action": "lockout"})"},
+      {"alice", Role::kOperator});
+  EXPECT_THAT(*response.body, HasSubstr("no order link"));
 }
 
 TEST_F(DashboardTest, ATimeOfArrivalFromBeforeAClockStepIsNotThePresent) {

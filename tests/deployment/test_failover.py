@@ -5,10 +5,12 @@ import os
 import signal
 import subprocess
 import tempfile
+from pathlib import Path
 
 from analysis.dashboard import start_watcher
 from cluster.conftest import read_csv, wait_until
 from conftest import replace_text
+from peers.test_several_historians import add_historian, start_historian, wait_until_caught_up
 
 
 class PostgresServer:
@@ -34,6 +36,19 @@ class PostgresServer:
         output = process.communicate()[0]
         assert process.returncode == 0, command
         return output
+
+    @contextlib.contextmanager
+    def freeze(self):
+        """Its connections stay open and silent, as those of a paused machine do."""
+        self.process.send_signal(signal.SIGSTOP)
+        children = Path(f"/proc/{self.process.pid}/task/{self.process.pid}/children").read_text().split()
+        for child in children:
+            os.kill(int(child), signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            for process_id in [*children, self.process.pid]:
+                os.kill(int(process_id), signal.SIGCONT)
 
     def crash(self):
         self.process.send_signal(signal.SIGQUIT)
@@ -83,3 +98,26 @@ def test_p2_a_lockout_and_a_spill_survive_the_loss_of_the_primary(pilot):
         assert "verified" in pilot.run_command("backup", pilot.path / "backup.sqlite")
         pilot.run_command("report")
         assert sum(float(row["volume_m3"]) for row in read_csv(pilot.deployment / "spills.csv")) == 5
+
+
+def test_watch_leaves_a_frozen_server_for_the_store_of_the_other_historian(pilot):
+    with contextlib.ExitStack() as stack:
+        server = PostgresServer(stack, "initdb", "-U", "postgres", "--encoding", "UTF8")
+        replace_text(pilot.path / "field.toml", "historian.sqlite",
+                     f"postgresql:///postgres?user=postgres&host={server.host}")
+        add_historian(pilot.path / "field.toml")
+        pilot.commission()
+        for site in pilot.list_sites():
+            pilot.start_plc(site)
+            pilot.start_program(site)
+        pilot.start_program("historian")
+        watcher = stack.enter_context(start_watcher(pilot.deployment))
+        watcher.wait_for_phase("running")
+        start_historian(pilot, "historian-2")
+        wait_until_caught_up(pilot, "historian-2")
+
+        with server.freeze():
+            frozen_state = watcher.read_state()
+            state = wait_until(lambda: (state := watcher.read_state()) != frozen_state and state)
+            # A read that waits for the frozen server ends in the phase `waiting`, with its timeout.
+            assert "waiting" not in (frozen_state["phase"], state["phase"]), (frozen_state["problem"], state)

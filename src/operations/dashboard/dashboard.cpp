@@ -90,15 +90,16 @@ HttpResponse Dashboard::handle_get(std::string_view path) {
   return make_text_response(404, "not found");
 }
 
+// An order never waits for a read of the store, whose server may be frozen while a historian takes orders.
 HttpResponse Dashboard::handle_post(std::string_view path, const std::string& body, const Login& login) {
-  const Snapshot snapshot = obtain_snapshot();
-  if (snapshot.phase == RunPhase::kEnded) {
+  if (!source_->read_clock()) {
     return make_text_response(400, "refused: the run has ended");
   }
   try {
-    const PageJson receipt =
-        path == kOrdersPath ? submit_order(body, login) : submit_alarm_actions(body, login, snapshot);
-    const std::scoped_lock lock(reader_mutex_, snapshot_mutex_);  // A read in progress may lack the change.
+    const PageJson receipt = path == kOrdersPath ? submit_order(body, login)
+                                                 : submit_alarm_actions(body, login, obtain_snapshot());
+    const std::lock_guard lock(snapshot_mutex_);
+    last_change_time_ = Clock::now();
     snapshot_.expiry = {};
     return make_json_response(format_json(receipt));
   } catch (const PermissionError& error) {
@@ -148,6 +149,9 @@ Dashboard::Snapshot Dashboard::refresh_snapshot() {
   snapshot.expiry = end + kSnapshotLifetime;
   snapshot.refresh_time = snapshot.expiry - kRefreshLeadFactor * (end - start);
   const std::lock_guard lock(snapshot_mutex_);
+  if (start <= last_change_time_) {
+    snapshot.expiry = {};  // The read may lack that change.
+  }
   return snapshot_ = snapshot;
 }
 

@@ -61,9 +61,10 @@ class Dashboard {
   const City& city_;
   std::mutex page_mutex_;
   Page page_;
-  std::mutex snapshot_mutex_;  // Guards `snapshot_` and `early_refresh_`.
+  std::mutex snapshot_mutex_;  // Guards the next two and `early_refresh_`.
   Snapshot snapshot_;
-  std::mutex reader_mutex_;  // Guards the next one, and is locked before `snapshot_mutex_`.
+  Clock::time_point last_change_time_;  // When the last order or alarm action was answered.
+  std::mutex reader_mutex_;             // Guards the next one, and is locked before `snapshot_mutex_`.
   LiveStateReader state_reader_;
   std::mutex histories_mutex_;  // Guards the next two.
   StoreReader history_reader_;

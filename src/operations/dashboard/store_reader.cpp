@@ -26,24 +26,32 @@ StoreReader::StoreReader(const WatchSource& source)
     : source_(source), catalogue_(make_catalogue(source.get_city())) {}
 
 void StoreReader::read_snapshot(const std::function<void(const HistorianReader&)>& read) {
-  if (const StoreLocation location = source_.get_store_location(); location != location_) {
-    location_ = location;
-    reader_.reset();
-  }
+  follow_location();
   const bool was_connected = reader_ != nullptr;
   try {
     read_once(read);
   } catch (const std::runtime_error&) {
-    if (!was_connected) {
+    if (!follow_location() && !was_connected) {
       throw;
     }
     read_once(read);
   }
 }
 
+bool StoreReader::follow_location() {
+  const StoreLocation location = source_.get_store_location();
+  const bool has_changed = std::exchange(location_, location) != location;
+  if (has_changed) {
+    reader_.reset();
+  }
+  return has_changed;
+}
+
 void StoreReader::read_once(const std::function<void(const HistorianReader&)>& read) {
   std::unique_ptr<HistorianReader> reader =
       reader_ ? std::move(reader_) : std::make_unique<HistorianReader>(location_);
+  reader->get_database().get_connection().set_cancellation_check(
+      [this] { return source_.get_store_location() != location_; });
   reader->begin_snapshot();  // A site's stage must be of the same commit as the data that it qualifies.
   check_store(*reader);
   read(*reader);

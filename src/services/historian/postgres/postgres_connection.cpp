@@ -136,6 +136,9 @@ class PostgresConnection final : public Connection {
   void scan_query(const std::string& sql, const RowHandler& handle_row) override {
     session_.scan_query(sql, handle_row);
   }
+  void set_cancellation_check(const std::function<bool()>& is_cancelled) override {
+    session_.set_cancellation_check(is_cancelled);
+  }
   void begin_snapshot() override { session_.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"); }
   void begin_transaction() override { session_.execute(kBeginWriting); }
   void commit_transaction() override { session_.execute("COMMIT"); }

@@ -19,6 +19,7 @@ namespace {
 
 // A server that sends nothing for this long is frozen, or waits for a standby that is down.
 constexpr int kReplyTimeoutMs = 30'000;
+constexpr int kCancellationCheckPeriodMs = 250;
 // Bounds what libpq buffers for a pipeline.
 constexpr size_t kMaxQueuedCount = 512;
 constexpr int kBinaryFormat = 1;
@@ -245,9 +246,12 @@ bool Session::flush_output() {
 void Session::wait_for_socket(bool has_output) {
   pollfd socket{LIBPQ(PQsocket)(get_handle()), static_cast<int16_t>(has_output ? POLLIN | POLLOUT : POLLIN),
                 0};
-  if (poll(&socket, 1, kReplyTimeoutMs) == 0) {
-    fail(fmt::format("no reply within {} s; the server is frozen, or its synchronous standby is down",
-                     kReplyTimeoutMs / 1000));
+  for (int silent_ms = 0; poll(&socket, 1, kCancellationCheckPeriodMs) == 0;) {
+    silent_ms += kCancellationCheckPeriodMs;
+    if (silent_ms >= kReplyTimeoutMs || (is_cancelled_ && is_cancelled_())) {
+      fail(fmt::format("no reply within {} s; the server is frozen, or its synchronous standby is down",
+                       silent_ms / 1000.0));
+    }
   }
   check_call(LIBPQ(PQconsumeInput)(get_handle()));
 }

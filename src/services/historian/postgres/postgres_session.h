@@ -90,6 +90,8 @@ class Session {
   void queue_statement(const std::string& sql, std::span<const Parameter> parameters);
   // `sql` is a COPY FROM STDIN.
   void copy_rows(const std::string& sql, std::span<const uint8_t> data);
+  // See Connection::set_cancellation_check.
+  void set_cancellation_check(const std::function<bool()>& is_cancelled) { is_cancelled_ = is_cancelled; }
   void close() noexcept { handle_.reset(); }
 
  private:
@@ -114,6 +116,7 @@ class Session {
   std::string warning_;
   std::map<std::string, std::string> statement_names_;  // By SQL.
   size_t queued_count_ = 0;
+  std::function<bool()> is_cancelled_;
   std::unique_ptr<pg_conn, Deleter> handle_;
 };
 

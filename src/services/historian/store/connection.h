@@ -85,6 +85,10 @@ class Connection {
   // connection.
   virtual void scan_query(const std::string& sql, const RowHandler& handle_row) = 0;
 
+  // A wait for a silent server calls `is_cancelled` periodically. If that returns true, the connection closes
+  // and the query throws.
+  virtual void set_cancellation_check(const std::function<bool()>& /*is_cancelled*/) {}
+
   // Every later query sees the store as the first one does, until the connection closes.
   virtual void begin_snapshot() = 0;
   // Waits for the transactions of other writers.
