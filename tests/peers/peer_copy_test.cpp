@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "common/postgres_server.h"
+#include "core/protocol/status_frame.h"
 #include "platform/support/random.h"
 #include "services/historian/integrity/checked_tables.h"
 #include "services/historian/replication/key_ranges.h"
@@ -28,19 +29,25 @@ class PeerCopyTest : public testing::TestWithParam<std::string> {
   void start_historian(size_t index) {
     historians[index].emplace(
         locations[index], catalogue,
-        HistorianOptions{.boot_id = ++boot_count,
-                         .keys = derive_historian_keys({}, catalogue.size()),
-                         .send_to_gateway = [](SiteIndex, std::span<const uint8_t>) {},
-                         .boot_ms = now_ms,
-                         .replica_block_count = 0,
-                         .historian_index = index,
-                         .peer_indices = {1 - index},
-                         .send_to_peer =
-                             [this](size_t peer_index, std::span<const uint8_t> message) {
-                               EXPECT_LE(message.size(), kMaxBackhaulSize);
-                               datagrams.emplace_back(peer_index,
-                                                      std::vector(message.begin(), message.end()));
-                             }});
+        HistorianOptions{
+            .boot_id = ++boot_count,
+            .keys = derive_historian_keys({}, catalogue.size()),
+            .send_to_gateway =
+                [this, index](SiteIndex, std::span<const uint8_t> message) {
+                  if (message[0] == kPollFrameTag) {
+                    polled_rounds[index] =
+                        ReportingMode{WireReader(message).read<PollHeader>().mode}.historian_boot;
+                  }
+                },
+            .boot_ms = now_ms,
+            .replica_block_count = 0,
+            .historian_index = index,
+            .peer_indices = {1 - index},
+            .send_to_peer =
+                [this](size_t peer_index, std::span<const uint8_t> message) {
+                  EXPECT_LE(message.size(), kMaxBackhaulSize);
+                  datagrams.emplace_back(peer_index, std::vector(message.begin(), message.end()));
+                }});
   }
 
   void run_ticks(int count) {
@@ -86,6 +93,7 @@ class PeerCopyTest : public testing::TestWithParam<std::string> {
   std::array<StoreLocation, 2> locations{directory.get_path() / "historian.sqlite"};
   std::array<std::optional<Historian>, 2> historians;
   std::deque<std::pair<size_t, std::vector<uint8_t>>> datagrams;
+  std::array<uint16_t, 2> polled_rounds{};  // In the last poll of each historian.
   TestGateway gateway;
   Random random{1};
   double loss = 0;
@@ -95,6 +103,22 @@ class PeerCopyTest : public testing::TestWithParam<std::string> {
 };
 
 STORMMESH_TEST_BOTH_STORES(PeerCopyTest);
+
+// A gateway that starts later passes on the round of whichever it hears last, and the sites answer only that.
+TEST_P(PeerCopyTest, BothHistoriansPollWithARoundThatBeganAfterTheLaterBoot) {
+  for (const int tick_count : {0, 3}) {
+    start_historian(0);
+    run_ticks(tick_count);
+    const uint16_t earlier_round = polled_rounds[0];
+    start_historian(1);
+    run_ticks(3);
+    EXPECT_EQ(polled_rounds[0], polled_rounds[1]);
+    EXPECT_NE(polled_rounds[0], earlier_round);
+    const std::array agreed_rounds = polled_rounds;
+    run_ticks(100);
+    EXPECT_EQ(polled_rounds, agreed_rounds);
+  }
+}
 
 TEST_P(PeerCopyTest, AnEmptyStoreGetsEveryRecordVolumeAndGapDespiteLoss) {
   // More epochs than one request names, and every third has lost the end of the one before.

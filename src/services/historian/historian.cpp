@@ -379,7 +379,7 @@ class Historian::Implementation {
                    options,
                    {std::bind_front(&Implementation::await_archive, this),
                     std::bind_front(&Implementation::add_item, this),
-                    std::bind_front(&StatusCollector::accept_round, &collector)}};
+                    std::bind_front(&StatusCollector::handle_peer_round, &collector)}};
   GatewayContact contact{options, std::bind_front(&StatusCollector::poll_gateways, &collector)};
   OperatorSession session{options.boot_id};
   OrderDispatcher dispatcher;
@@ -432,6 +432,9 @@ void Historian::handle_peer_message(int64_t now_ms, size_t historian_index,
     if constexpr (requires { state.answer_request(now_ms, body); }) {
       if (const std::optional answer = state.answer_request(now_ms, body)) {
         state.options.send_to_peer(historian_index, encode_message(PeerMessage(*answer)));
+      }
+      if constexpr (requires { state.peers.handle_request(now_ms, historian_index, body); }) {
+        state.peers.handle_request(now_ms, historian_index, body);
       }
     } else {
       state.peers.handle_answer(now_ms, historian_index, body);

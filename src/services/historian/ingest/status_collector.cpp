@@ -68,6 +68,7 @@ StatusCollector::StatusCollector(const Catalogue& catalogue, const HistorianOpti
       have_answered_(catalogue.size()),
       detour_received_ms_(catalogue.size()),
       round_ms_(options.boot_ms),
+      latest_round_ms_(options.boot_ms),
       clock_sent_ms_(options.boot_ms) {
   context_.mode.historian_boot = hash_boot(options.boot_id, 0);
   for (size_t site = 0; site < catalogue.size(); ++site) {
@@ -155,6 +156,24 @@ int64_t StatusCollector::get_round_timeout_ms() const {
   return std::min(kFirstRoundTimeoutMs << std::min(round_index_, 8U), kSlowStatusPeriodMs);
 }
 
+void StatusCollector::handle_peer_round(const PeerRound& round) {
+  if (round.hash == get_round_hash()) {
+    return;
+  }
+  if (round.earliest_ms > latest_round_ms_) {
+    accept_round(get_round_hash());
+    context_.mode.historian_boot = round.hash;
+    round_ms_ = round.earliest_ms;
+    latest_round_ms_ = round.latest_ms;
+    has_adopted_round_ = true;
+  } else if (round.latest_ms >= round_ms_ && options_.historian_index < round.historian_index) {
+    needs_round_ = true;  // Neither round is known to be the newer.
+  }
+  if (round.earliest_ms >= options_.boot_ms) {
+    accept_round(round.hash);
+  }
+}
+
 void StatusCollector::accept_round(uint16_t round_hash) {
   if (std::ranges::count(peer_round_hashes_, round_hash) == 0) {
     peer_round_hashes_.push_back(round_hash);
@@ -211,13 +230,14 @@ void StatusCollector::handle_tick(int64_t now_ms) {
       (unknown_round_ && now_ms >= unknown_round_->received_ms + get_round_timeout_ms());
   if (starts_round) {
     unknown_round_.reset();
-    round_ms_ = now_ms;
+    round_ms_ = latest_round_ms_ = now_ms;
     context_.mode.historian_boot = hash_boot(options_.boot_id, ++round_index_);
   }
   const bool is_clock_due = now_ms - clock_sent_ms_ >= kClockPeriodMs;
   clock_sent_ms_ = is_clock_due ? now_ms : clock_sent_ms_;
+  const bool has_new_round = std::exchange(has_adopted_round_, false) || starts_round;
   for (ReportMonitor& monitor : monitors_) {
-    if (has_mode_changed || starts_round || monitor.get_poll_time_ms() <= now_ms) {
+    if (has_mode_changed || has_new_round || monitor.get_poll_time_ms() <= now_ms) {
       send_poll(monitor.get_site(), monitor.take_poll(context_));
       report_liveness(monitor);
     } else if (is_clock_due) {

@@ -28,6 +28,14 @@ struct ReceivedEntry {
       earliest_ms;  // By its stamp: its sample is no older than this, on the historian's clock.
 };
 
+struct PeerRound {
+  size_t historian_index = 0;
+  uint16_t hash = 0;
+  // Bounds of its start, on this historian's clock.
+  int64_t earliest_ms = 0;
+  int64_t latest_ms = 0;
+};
+
 struct StatusBatch {
   // Verifies the entries of `unverified_indices`. Call it before reading `entries`.
   void remove_forged_entries(const HistorianKeys& keys);
@@ -52,8 +60,9 @@ class StatusCollector {
   // A round asks every site for its progress. The first starts with the boot.
   uint16_t get_round_hash() const { return context_.mode.historian_boot; }
   int64_t get_round_ms() const { return round_ms_; }
-  // The gateways pass on the newest round of any historian. This is a peer's that began after this boot.
-  void accept_round(uint16_t round_hash);
+  // A gateway passes on the round of whichever historian it has heard last, and only a round that began after
+  // a historian's boot serves that one. So all historians adopt the newest round.
+  void handle_peer_round(const PeerRound& round);
   // Asks every gateway for a report at once.
   void poll_gateways(int64_t now_ms);
   // Replaces `batch` with what has been received since the last call.
@@ -72,6 +81,7 @@ class StatusCollector {
   std::optional<RouteVersion> find_new_route(const StatusEntry& entry) const;
   bool needs_fast_mode(const StatusEntry& entry) const;
   void handle_entry(std::span<const uint8_t> bytes);
+  void accept_round(uint16_t round_hash);
   void check_answer(SiteIndex site, std::optional<UploadProgress>& progress);
   int64_t get_round_timeout_ms() const;
   void report_liveness(ReportMonitor& monitor);
@@ -85,8 +95,11 @@ class StatusCollector {
   std::vector<std::optional<RouteVersion>> routes_;  // By site.
   std::vector<bool> have_answered_;                  // By site, in any round.
   std::vector<int64_t> detour_received_ms_;          // By site: the arrival of its last status from a detour.
+  // The bounds of the start of the present round, which differ if it is a peer's.
   int64_t round_ms_;
-  int64_t clock_sent_ms_;  // The last time at which every gateway was sent the time.
+  int64_t latest_round_ms_;
+  bool has_adopted_round_ = false;  // Since the last tick.
+  int64_t clock_sent_ms_;           // The last time at which every gateway was sent the time.
   uint32_t round_index_ = 0;
   bool needs_round_ = false;
   std::deque<uint16_t> peer_round_hashes_;  // The newest last.

@@ -70,6 +70,14 @@ void PeerCopier::request_summary(int64_t now_ms, Peer& peer, uint32_t first_site
   send_message(peer, peer.summary_request);
 }
 
+void PeerCopier::handle_request(int64_t now_ms, size_t historian_index, const SummaryRequest& request) {
+  if (Peer* peer = find_peer(historian_index);
+      peer != nullptr && std::exchange(peer->requesting_boot_id, request.id.boot_id) != request.id.boot_id &&
+      peer->boot_id != request.id.boot_id) {
+    request_summary(now_ms, *peer, 0);
+  }
+}
+
 void PeerCopier::handle_answer(int64_t now_ms, size_t historian_index, const SummaryAnswer& answer) {
   Peer* peer = find_peer(historian_index);
   if (peer == nullptr || answer.id != peer->summary_request.id || !std::exchange(peer->is_comparing, false)) {
@@ -79,9 +87,9 @@ void PeerCopier::handle_answer(int64_t now_ms, size_t historian_index, const Sum
   if (std::exchange(peer->boot_id, answer.boot_id) != answer.boot_id) {
     rows_.restart_peer(peer->index);
   }
-  if (answer.round_age_ms + answer.round_age_ms / kDriftDivisor <= peer->request_ms - options_.boot_ms) {
-    hooks_.accept_round(answer.round_hash);
-  }
+  const int64_t drift_ms = answer.round_age_ms / kDriftDivisor;
+  hooks_.handle_round({historian_index, answer.round_hash, peer->request_ms - answer.round_age_ms - drift_ms,
+                       now_ms - answer.round_age_ms + drift_ms});
   const Archive& archive = hooks_.get_archive();
   size_t site = peer->summary_request.first_site;
   // A peer that `apply` has yet to reach lacks the last sites.

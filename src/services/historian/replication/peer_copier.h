@@ -15,6 +15,7 @@
 
 #include "services/historian/historian.h"
 #include "services/historian/ingest/catch_up.h"
+#include "services/historian/ingest/status_collector.h"
 #include "services/historian/replication/peer_messages.h"
 #include "services/historian/replication/peer_rows.h"
 
@@ -27,14 +28,15 @@ class PeerCopier {
   struct Hooks {
     std::function<Archive&()> get_archive;  // Blocks until the writer thread has finished its commit.
     std::function<void(int64_t now_ms, std::span<const uint8_t> item)> add_item;  // To the next commit.
-    // For a peer's status round that began after this boot.
-    std::function<void(uint16_t round_hash)> accept_round;
+    std::function<void(const PeerRound&)> handle_round;
   };
 
   PeerCopier(const Catalogue& catalogue, const HistorianOptions& options, Hooks hooks);
 
   // Starts a comparison with each peer, and repeats the requests that have no answer.
   void handle_tick(int64_t now_ms);
+  // A peer that has booted is asked for its round at once, before the sites answer that round.
+  void handle_request(int64_t now_ms, size_t historian_index, const SummaryRequest& request);
   // These ignore an answer that is not awaited.
   void handle_answer(int64_t now_ms, size_t historian_index, const SummaryAnswer& answer);
   void handle_answer(int64_t now_ms, size_t historian_index, const RecordAnswer& answer);
@@ -72,6 +74,7 @@ class PeerCopier {
     size_t index = 0;
     std::vector<PeerSite> sites;
     std::optional<uint32_t> boot_id;
+    std::optional<uint32_t> requesting_boot_id;  // Of its last SummaryRequest.
     int unanswered_tick_count = 0;
     SummaryRequest summary_request;  // The last one.
     bool is_comparing = false;
