@@ -3,16 +3,30 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <numeric>
+#include <span>
 
 namespace stormmesh::cluster {
 
 // Simulated latencies up to the lifetime of a command, in bins of 50 ms. Trivially copyable.
 class LatencyHistogram {
  public:
+  static constexpr int64_t kBinMs = 50;
+
   void add(int64_t latency_ms) {
     ++counts_[std::clamp<int64_t>(latency_ms / kBinMs, 0, kBinCount - 1)];
     max_ms_ = std::max(max_ms_, latency_ms);
+  }
+
+  void merge(const LatencyHistogram& other) {
+    std::ranges::transform(counts_, other.counts_, counts_.begin(), std::plus());
+    max_ms_ = std::max(max_ms_, other.max_ms_);
+  }
+
+  // Up to the last bin that is not empty.
+  std::span<const uint32_t> get_counts() const {
+    return std::span(counts_).first(std::min(max_ms_ / kBinMs + 1, kBinCount));
   }
 
   // Rounds up to the end of a bin. 0 if the histogram is empty.
@@ -28,7 +42,6 @@ class LatencyHistogram {
   }
 
  private:
-  static constexpr int64_t kBinMs = 50;
   static constexpr int64_t kBinCount = 201;
 
   int64_t max_ms_ = 0;

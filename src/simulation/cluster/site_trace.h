@@ -12,6 +12,7 @@
 #include <span>
 #include <vector>
 
+#include "simulation/cluster/site_timing.h"
 #include "simulation/cluster/state_files.h"
 #include "simulation/harness/site_devices.h"
 
@@ -37,6 +38,7 @@ struct SiteStatusPage {
   // The process fills the other copy and then switches, so this one is whole whenever the process dies.
   std::atomic<uint32_t> current_index;
   std::array<SiteProgress, 2> copies;
+  SiteTiming timing;  // The page of an earlier release ends before it, and is extended with zeros.
 
   SiteProgress& get_progress() { return copies[current_index % 2]; }
 };

@@ -117,6 +117,15 @@ struct PlantStatus {
   LatencyHistogram replies;            // From a sample's time until the answer of an actuator site arrives.
   LatencyHistogram fault_replies;      // Those among them during a scheduled fault, or just after.
   std::atomic<int64_t> max_commit_us;  // Of the journal, in real time.
+  // The page of an earlier release ends here, and is extended with zeros. The rest are sums over the storm.
+  // Microseconds are real, and milliseconds are simulated and count from the time of each sample.
+  std::atomic<int64_t> step_us;  // Advancing and recording the water, while no shard serves.
+  std::atomic<int64_t> send_us;  // Preparing and sending samples, over all shards.
+  std::atomic<int64_t> commit_us;
+  std::atomic<int64_t> withheld_sample_count;  // They had to wait for a commit.
+  std::atomic<int64_t> actuator_sample_count;
+  std::atomic<int64_t> actuator_departure_sum_ms;
+  std::atomic<int64_t> reply_sum_ms;  // Of `replies`.
 };
 
 struct HistorianStatus {

@@ -74,7 +74,7 @@ class MemoryMedium final : public DiskMedium {
 
 // Snapshots are sibling files, so they outlive the process. Functions that return nothing throw
 // std::system_error on failure, as does the constructor.
-class FileMedium final : public DiskMedium {
+class FileMedium : public DiskMedium {
  public:
   explicit FileMedium(std::filesystem::path path) : path_(std::move(path)), disk_(path_) {}
 

@@ -42,6 +42,7 @@ constexpr FilePattern kRunFilePatterns[] = {
     {kTraceDirectoryName, "@(release_states|depths|runoff|limits|acknowledgements).csv"},
     {kExportDirectoryName, "@(@(node|link|system)_series.csv|network.geojson)"},
     {"", "historian.sqlite?(-wal|-shm|-journal)"},
+    {"", kTimelineFileName},
     {"", kReportFileName},
     {"", kSpillsFileName},
     {"", kBaselinesFileName},

@@ -19,6 +19,7 @@ inline constexpr const char* kGaugeRainFileName = "rain_by_gauge.csv";
 inline constexpr const char* kSwmmOutputFileName = "results.out";
 inline constexpr const char* kTimeSeriesFileName = "time_series.bin";
 inline constexpr const char* kHistorianFileName = "historian.sqlite";
+inline constexpr const char* kTimelineFileName = "timeline.jsonl";
 inline constexpr const char* kReportFileName = "report.html";
 inline constexpr const char* kSpillsFileName = "spills.csv";
 inline constexpr const char* kBaselinesFileName = "baselines.json";

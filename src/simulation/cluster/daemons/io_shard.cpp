@@ -38,6 +38,7 @@ void PlantContext::record_latency(int64_t sample_time_ms, int64_t now_ms) {
   const bool is_under_fault = fault_end_ms > 0 && sample_time_ms < fault_end_ms + kFaultRecoveryMs;
   const std::lock_guard lock(mutex);
   status->replies.add(now_ms - sample_time_ms);
+  status->reply_sum_ms += now_ms - sample_time_ms;
   if (is_under_fault) {
     status->fault_replies.add(now_ms - sample_time_ms);
   }

@@ -47,7 +47,9 @@ class PlantDaemon {
       }
       time_ms += kPeriodMs;
       if (!context_.plant->is_finished()) {
+        const int64_t start_us = read_monotonic_us();
         advance_plant();
+        context_.status->step_us += read_monotonic_us() - start_us;
       }
     }
   }
@@ -69,8 +71,10 @@ class PlantDaemon {
   void commit_journal() {
     const int64_t start_us = read_monotonic_us();
     context_.journal.commit();
-    std::atomic<int64_t>& max_commit_us = context_.status->max_commit_us;
-    max_commit_us = std::max<int64_t>(max_commit_us, read_monotonic_us() - start_us);
+    const int64_t commit_us = read_monotonic_us() - start_us;
+    PlantStatus& status = *context_.status;
+    status.commit_us += commit_us;
+    status.max_commit_us = std::max<int64_t>(status.max_commit_us, commit_us);
   }
 
   void advance_plant() {

@@ -65,12 +65,14 @@ void PlantShard::receive_until(int64_t time_ms) {
 }
 
 void PlantShard::send_group(const SampleGroupRecord& group, size_t first_peer_index) {
+  const int64_t start_us = read_monotonic_us();
   BundleWriter bundle(port_.get_socket(), group.forwarder);
   const LinkEndpoint::Sink add_to_bundle = std::bind_front(&BundleWriter::add, &bundle);
   for (size_t index = first_peer_index; index < first_peer_index + group.peer_count; ++index) {
     const std::vector<std::byte> sample = prepare_sample(index);
     if (sample.empty()) {
       peers_awaiting_sample_.push_back(index);
+      ++context_.status->withheld_sample_count;
     } else if (group.has_forwarder()) {
       port_.queue(index, sample, &add_to_bundle);
     } else {
@@ -79,6 +81,7 @@ void PlantShard::send_group(const SampleGroupRecord& group, size_t first_peer_in
   }
   bundle.finish();
   port_.flush();
+  context_.status->send_us += read_monotonic_us() - start_us;
 }
 
 std::vector<std::byte> PlantShard::prepare_sample(size_t peer_index) {
@@ -92,6 +95,11 @@ std::vector<std::byte> PlantShard::prepare_sample(size_t peer_index) {
   }
   if (!committer_.poll_commit(state.commit_id)) {
     return {};
+  }
+  if (!sample.actuators.empty() && context_.clock.has_start()) {
+    ++context_.status->actuator_sample_count;
+    context_.status->actuator_departure_sum_ms +=
+        std::max<int64_t>(0, context_.clock.read_simulated_ms() - period_start_ms_);
   }
   // After the storm the water stands still, but the sites need time to pass to upload their logs.
   sample.wall_time_ms += period_start_ms_ - sample.time_ms;

@@ -27,6 +27,23 @@ constexpr int64_t kStartPollPeriodUs = 20'000;
   std::abort();
 }
 
+class TimedFileMedium final : public FileMedium {
+ public:
+  TimedFileMedium(std::filesystem::path path, SiteTiming& timing)
+      : FileMedium(std::move(path)), timing_(timing) {}
+
+  bool sync() override {
+    const int64_t start_us = read_monotonic_us();
+    const bool is_synced = FileMedium::sync();
+    timing_.sync_us += read_monotonic_us() - start_us;
+    ++timing_.sync_count;
+    return is_synced;
+  }
+
+ private:
+  SiteTiming& timing_;
+};
+
 // What lies beyond a site's SiteDevices: the run's clock, the plant, the air and the evidence files.
 struct SiteSurroundings final : SiteOutput {
   SiteSurroundings(const StatePaths& paths, const ControllerConfig& config, const SiteConfig& site,
@@ -37,8 +54,9 @@ struct SiteSurroundings final : SiteOutput {
         clock(map_value<const ClockPage>(paths.get_clock())),
         plant(config, site_record.uses_modbus, port, clock),
         radio(site_record, port),
-        medium(paths.get_site_disk(site.site)),
         trace(paths, site),
+        timing(trace.get_page().timing),
+        medium(paths.get_site_disk(site.site), timing),
         context{*this, trace.get_progress().statistics, WetWeather(site_record.wet_intervals), FrameStore()} {
   }
 
@@ -51,9 +69,11 @@ struct SiteSurroundings final : SiteOutput {
     statistics.rejected_datagram_count +=
         rejected_count - std::exchange(counted_rejection_count, rejected_count);
     trace.commit(now_ms);
+    const int64_t start_us = read_monotonic_us();
     plant.send_reply();
     radio.send_frames();
     port.get_socket().flush();
+    timing.send_us += read_monotonic_us() - start_us;
   }
 
   void send_frame(SiteIndex /*site*/, const FrameView& frame) override { radio.add_frame(frame); }
@@ -79,8 +99,9 @@ struct SiteSurroundings final : SiteOutput {
   RunClock clock;
   PlantIo plant;
   RadioMedium radio;
-  FileMedium medium;
   SiteTraceWriter trace;
+  SiteTiming& timing;
+  TimedFileMedium medium;
   HostContext context;
   int64_t counted_rejection_count = 0;
 };
@@ -273,7 +294,9 @@ class RunningSite final : private SiteDevices, public Clock, public FieldIo, pub
     const int64_t wake_ms =
         std::min(wake_schedule_.plan_wake_ms(now_ms_, get_wake_time_ms()), poll_ms.value_or(INT64_MAX));
     const int64_t wait_us = poll_ms && !clock.has_start() ? kStartPollPeriodUs : clock.read_wait_us(wake_ms);
+    outside_.timing.awake_us += read_monotonic_us() - wake_us_;
     has_port_input_ = outside_.port.get_socket().wait_readable(std::min(wait_us, 1000 * timeout.count()));
+    wake_us_ = read_monotonic_us();
     horizon_ms_ = std::max(horizon_ms_, clock.read_simulated_ms());
     SiteProgress& progress = outside_.trace.get_progress();
     ++progress.wake_count;
@@ -290,7 +313,11 @@ class RunningSite final : private SiteDevices, public Clock, public FieldIo, pub
   // with the log synced, before the next one is taken.
   void count_deadlines(int64_t sample_ms) {
     SiteProgress& progress = outside_.trace.get_progress();
-    const bool is_in_time = outside_.clock.read_simulated_ms() < sample_ms + kPeriodMs;
+    const int64_t delay_ms = std::max<int64_t>(0, outside_.clock.read_simulated_ms() - sample_ms);
+    const bool is_in_time = delay_ms < kPeriodMs;
+    if (next_due_ms_ <= sample_ms && sample_ms < end_ms_) {
+      outside_.timing.add_sample(horizon_ms_ - sample_ms, delay_ms, !sample_.sample.actuators.empty());
+    }
     for (; next_due_ms_ <= sample_ms && next_due_ms_ < end_ms_; next_due_ms_ += kPeriodMs) {
       ++progress.deadline_count;
       progress.statistics.missed_deadline_count += next_due_ms_ == sample_ms && is_in_time ? 0 : 1;
@@ -303,6 +330,7 @@ class RunningSite final : private SiteDevices, public Clock, public FieldIo, pub
   int64_t boot_ms_;
   int64_t horizon_ms_;  // The run's clock at the last wake-up.
   int64_t next_due_ms_;
+  int64_t wake_us_ = read_monotonic_us();
   Turn turn_ = Turn::kNone;
   std::optional<RadioFrame> frame_;
   const TimedSample* pending_sample_ = nullptr;

@@ -13,6 +13,7 @@
 #include "simulation/cluster/launcher/coordination.h"
 #include "simulation/cluster/launcher/machine.h"
 #include "simulation/cluster/launcher/run_session.h"
+#include "simulation/cluster/launcher/timeline.h"
 #include "simulation/cluster/network/datagram_bundle.h"
 #include "simulation/harness/plant_recorder.h"
 #include "simulation/harness/trace_export.h"
@@ -64,10 +65,11 @@ BundleForwarder start_sample_forwarder(const RunPlan& plan) {
 
 class Launcher {
  public:
-  Launcher(const RunPlan& plan, const StopSignals& signals)
+  Launcher(const RunPlan& plan, const StopSignals& signals, int64_t planned_us)
       : plan_(plan),
         signals_(signals),
         session_(plan, signals),
+        timeline_(plan, planned_us),
         clock_(session_.get_clock()),
         wait_us_(std::llround(plan.options.wait_s * 1e6)),
         progress_bar_(std::in_place, plan.get_duration_ms(), plan.run_options.shows_progress) {
@@ -153,6 +155,7 @@ class Launcher {
     session_.record_heartbeat();
     const int64_t now_ms = clock_.read_simulated_ms();
     const bool has_more_work = machine_->poll(now_ms);
+    timeline_.observe_machine(*machine_, now_ms);
     if (now_ms >= 0) {
       progress_bar_->update(now_ms);
       max_clock_error_us_ = std::max(max_clock_error_us_, clock_.read().error_us);
@@ -193,6 +196,7 @@ class Launcher {
   }
 
   MachineResult stop_machine() {
+    timeline_.record_event("stopping");
     progress_bar_.reset();
     session_.stop_services();
     MachineResult result = machine_->stop();
@@ -200,12 +204,13 @@ class Launcher {
     return result;
   }
 
-  void export_results() const {
+  void export_results() {
     export_site_traces(plan_.paths, plan_.get_local_sites());
     seal_evidence(plan_.paths.get_run_directory());
     if (plan_.run_options.writes_trace) {
       export_trace(plan_.paths.get_run_directory(), plan_.city);
     }
+    timeline_.record_event("exported");
   }
 
   ClusterResult summarise_run(const std::vector<MachineResult>& machines, int64_t end_ms) const {
@@ -243,6 +248,7 @@ class Launcher {
   const RunPlan& plan_;
   const StopSignals& signals_;
   RunSession session_;
+  Timeline timeline_;
   RunClock clock_;
   int64_t wait_us_;
   std::optional<ProgressBar> progress_bar_;
@@ -258,7 +264,7 @@ ClusterResult run_cluster(const City& city, const RunOptions& run_options, const
   const RunPlan plan(city, run_options, options);
   check_programs(plan);
   const StopSignals signals;
-  Launcher launcher(plan, signals);
+  Launcher launcher(plan, signals, read_monotonic_us());
   return plan.has_plant() ? launcher.lead_run() : launcher.follow_run();
 }
 

@@ -184,6 +184,14 @@ MachineTotals Machine::read_totals() const {
   return totals;
 }
 
+SiteTiming Machine::read_site_timing() const {
+  SiteTiming timing;
+  for (const LocalSite& site : sites_) {
+    timing.merge(site.status->timing);
+  }
+  return timing;
+}
+
 MachineResult Machine::stop() {
   for (const LocalSite& site : sites_) {
     supervisor_.set_state(site.program, State::kDown);

@@ -30,6 +30,7 @@ class Machine {
   MachineProgress read_progress() const;
   // While the processes run, the metrics may be slightly inconsistent.
   MachineTotals read_totals() const;
+  SiteTiming read_site_timing() const;
   // On the plant's machine only.
   const PlantStatus& get_plant_status() const { return *plant_status_; }
 
