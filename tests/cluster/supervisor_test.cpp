@@ -46,5 +46,20 @@ TEST(SupervisorTest, RestartsAKilledProgramOnlyWhenItIsNoLongerDown) {
   EXPECT_EQ(supervisor.get_failure_count(id), 0);
 }
 
+TEST(SupervisorTest, StartIsPendingUntilAKilledProcessHasBeenReplaced) {
+  Supervisor supervisor({});
+  const Supervisor::ProgramId id = supervisor.add_program("/bin/sleep", {"child", "600"});
+  EXPECT_TRUE(supervisor.has_pending_start());
+  supervisor.poll();
+  EXPECT_FALSE(supervisor.has_pending_start());
+
+  supervisor.set_state(id, Supervisor::State::kDown);
+  EXPECT_FALSE(supervisor.has_pending_start());
+  supervisor.set_state(id, Supervisor::State::kRunning);
+  EXPECT_TRUE(supervisor.has_pending_start());
+  poll_until(supervisor, [&] { return !supervisor.has_pending_start(); });
+  EXPECT_FALSE(supervisor.wait_for_exit(id, 0));
+}
+
 }  // namespace
 }  // namespace stormmesh::cluster

@@ -95,12 +95,11 @@ bool wait_readable(const FileDescriptor& descriptor, int64_t timeout_us) {
   return ppoll(&request, 1, &timeout, nullptr) > 0;
 }
 
-std::jthread start_receiving_thread(UdpSocket& socket, UdpSocket::Handler handler) {
-  return std::jthread([&socket, handler = std::move(handler)](const std::stop_token& stop) {
+std::jthread start_socket_thread(const UdpSocket& socket, std::function<void()> run_turn) {
+  return std::jthread([&socket, run_turn = std::move(run_turn)](const std::stop_token& stop) {
+    const std::stop_callback cancellation(stop, [&socket] { socket.cancel_waits(); });
     while (!stop.stop_requested()) {
-      if (socket.wait_readable(kStopCheckPeriodUs)) {
-        socket.receive(handler);
-      }
+      run_turn();
     }
   });
 }

@@ -31,6 +31,9 @@ std::string format_ipv4(uint32_t ipv4);
 std::string format_address(const SocketAddress& address);
 sockaddr_in make_native_address(const SocketAddress& address);
 
+// For a wait that only input or UdpSocket::cancel_waits() needs to end.
+inline constexpr int64_t kIdleTimeoutUs = 60'000'000;
+
 // Returns true as soon as `descriptor` has input, or false after `timeout_us` or a signal.
 bool wait_readable(const FileDescriptor& descriptor, int64_t timeout_us);
 
@@ -51,6 +54,8 @@ class UdpSocket {
   // Passes on the datagrams that have arrived, up to a bound that keeps a flood from starving the caller.
   void receive(const Handler& handler);
   bool wait_readable(int64_t timeout_us) const { return stormmesh::wait_readable(descriptor_, timeout_us); }
+  // From now on wait_readable() returns at once. Any thread may call it.
+  void cancel_waits() const { shutdown(descriptor_.get(), SHUT_RD); }
 
  private:
   static constexpr size_t kBatchSize = 32;
@@ -71,10 +76,8 @@ class UdpSocket {
   size_t queued_count_ = 0;
 };
 
-// Bounds the time that a thread which waits on a socket takes to stop.
-inline constexpr int64_t kStopCheckPeriodUs = 20'000;
-
-// Passes what arrives at `socket` to `handler`, until the thread is destroyed. No other thread may use it.
-std::jthread start_receiving_thread(UdpSocket& socket, UdpSocket::Handler handler);
+// Calls `run_turn` until the thread is destroyed, which cancels its waits on `socket`. No other thread may
+// use that socket.
+std::jthread start_socket_thread(const UdpSocket& socket, std::function<void()> run_turn);
 
 }  // namespace stormmesh

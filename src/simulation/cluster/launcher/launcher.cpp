@@ -21,7 +21,10 @@
 namespace stormmesh::cluster {
 namespace {
 
-constexpr int64_t kPollPeriodUs = 10'000;
+// Bounds how long a stop signal, or a process that died outside a scheduled fault, goes unnoticed.
+constexpr int64_t kPollPeriodUs = 50'000;
+// While a process that is due to run has not started.
+constexpr int64_t kRestartPollPeriodUs = 10'000;
 constexpr int64_t kResultTimeoutUs = 10'000'000;
 
 constexpr int64_t kOverloadCheckPeriodUs = 10'000'000;
@@ -163,7 +166,8 @@ class Launcher {
     }
     const int64_t fault_ms =
         std::min(machine_->get_next_fault_ms(), std::max<int64_t>(now_ms, 0) + kDrainTimeoutMs);
-    return has_more_work ? 0 : std::min(kPollPeriodUs, clock_.read_wait_us(fault_ms));
+    const int64_t period_us = machine_->has_pending_start() ? kRestartPollPeriodUs : kPollPeriodUs;
+    return has_more_work ? 0 : std::min(period_us, clock_.read_wait_us(fault_ms));
   }
 
   void start_when_ready(size_t ready_count, bool has_timed_out) {

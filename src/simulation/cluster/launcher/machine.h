@@ -22,6 +22,7 @@ class Machine {
   // Applies the faults that are due, and restarts what has ended. Returns true if it should be called again
   // at once. Throws std::runtime_error if a program keeps failing before the start, or the plant at any time.
   bool poll(int64_t now_ms);
+  bool has_pending_start() const { return supervisor_.has_pending_start(); }
   // INT64_MAX if there is none.
   int64_t get_next_fault_ms() const {
     return pending_events_.empty() ? INT64_MAX : pending_events_.front().time_ms;

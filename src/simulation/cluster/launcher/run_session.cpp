@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <chrono>
+#include <condition_variable>
 #include <system_error>
 
 #include "operations/deployment/storage_file.h"
@@ -17,15 +18,31 @@ namespace stormmesh::cluster {
 namespace {
 
 constexpr std::chrono::milliseconds kSleepPeriod{10};
-// Each sleep period syncs one site's trace, so a machine with more sites than this takes longer for a round.
-constexpr size_t kMinSyncRoundCount = 100;
-// Twice the period at which each machine saves its clock.
+// Of the machine's clock, and of each site's trace.
+constexpr std::chrono::milliseconds kSavePeriod{1000};
+// Between two sites' traces, so a machine with over 100 sites takes longer than kSavePeriod for a round.
+constexpr std::chrono::milliseconds kMinSyncPeriod{10};
+// Twice kSavePeriod.
 constexpr int64_t kUnsavedTimeUs = 2'000'000;
 constexpr int64_t kWaitNoticeUs = 5'000'000;
 
 void sleep_interruptibly(const StopSignals& signals) {
   signals.throw_if_stopped();
   std::this_thread::sleep_for(kSleepPeriod);
+}
+
+void repeat_disk_task(const std::stop_token& stop, std::chrono::milliseconds period,
+                      const std::function<void()>& task) {
+  std::mutex mutex;
+  std::condition_variable_any timer;
+  for (std::unique_lock lock(mutex); !stop.stop_requested();) {
+    try {
+      task();
+    } catch (const std::system_error&) {
+      // A full or failing disk stops no controller that can still log; the next period tries again.
+    }
+    timer.wait_for(lock, stop, period, [] { return false; });
+  }
 }
 
 }  // namespace
@@ -165,32 +182,22 @@ void RunSession::save_run() {
 
 // On a thread of its own, so that the syncs of many sites cannot delay it.
 void RunSession::run_clock_saves(const std::stop_token& stop) {
-  for (size_t count = 0; !stop.stop_requested(); ++count) {
-    try {
-      if (count % kMinSyncRoundCount == 0) {
-        save_run();
-      }
-    } catch (const std::system_error&) {
-      // The next period tries again.
-    }
-    std::this_thread::sleep_for(kSleepPeriod);
-  }
+  repeat_disk_task(stop, kSavePeriod, [this] { save_run(); });
 }
 
 // Bounds the evidence and the counters that a power loss takes, off the path of any deadline.
 void RunSession::run_background_syncs(const std::stop_token& stop) {
   const std::span<const SiteIndex> sites = plan_.get_local_sites();
-  for (size_t count = 0; !stop.stop_requested(); ++count) {
-    try {
-      if (const size_t index = count % std::max(sites.size(), kMinSyncRoundCount); index < sites.size()) {
-        fdatasync(open_file(plan_.paths.get_site_trace(sites[index]), O_RDONLY | O_CREAT).get());
-        fdatasync(open_file(plan_.paths.get_site_status(sites[index]), O_RDONLY).get());
-      }
-    } catch (const std::system_error&) {
-      // A full or failing disk stops no controller that can still log; the next round tries again.
-    }
-    std::this_thread::sleep_for(kSleepPeriod);
+  if (sites.empty()) {
+    return;
   }
+  size_t sync_count = 0;
+  repeat_disk_task(stop, std::max<std::chrono::milliseconds>(kMinSyncPeriod, kSavePeriod / sites.size()),
+                   [&] {
+                     const SiteIndex site = sites[sync_count++ % sites.size()];
+                     fdatasync(open_file(plan_.paths.get_site_trace(site), O_RDONLY | O_CREAT).get());
+                     fdatasync(open_file(plan_.paths.get_site_status(site), O_RDONLY).get());
+                   });
 }
 
 }  // namespace stormmesh::cluster

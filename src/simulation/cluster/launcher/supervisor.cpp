@@ -38,6 +38,7 @@ void Supervisor::set_state(ProgramId id, State state) {
     program.process->send_signal(state == State::kRunning  ? SIGCONT
                                  : state == State::kPaused ? SIGSTOP
                                                            : SIGKILL);
+    program.is_killed |= state == State::kDown;
   }
   program.state = state;
 }
@@ -74,6 +75,12 @@ bool Supervisor::poll() {
   return start_count == kMaxStartsPerPoll;
 }
 
+bool Supervisor::has_pending_start() const {
+  return std::ranges::any_of(programs_, [](const Program& program) {
+    return program.state == State::kRunning && (!program.process || program.is_killed);
+  });
+}
+
 bool Supervisor::reap_process(Program& program) {
   const std::optional<ProcessExit> exit = program.process->poll_exit();
   if (!exit) {
@@ -81,6 +88,7 @@ bool Supervisor::reap_process(Program& program) {
   }
   id_by_pid_.erase(program.process->get_pid());
   program.process.reset();
+  program.is_killed = false;
   program.cpu_s += exit->cpu_s;
   const int64_t now_us = read_monotonic_us();
   if (exit->signal_number == SIGKILL || exit->signal_number == SIGTERM) {

@@ -32,6 +32,8 @@ class Supervisor {
 
   // Reaps the children that have ended and starts a bounded number. Returns true if more are due.
   bool poll();
+  // Whether a program should be running, and has no process or one that has been sent SIGKILL.
+  bool has_pending_start() const;
 
   // How often in a row the program has exited or crashed by itself soon after its start.
   int get_failure_count(ProgramId id) const { return programs_[id].failure_count; }
@@ -44,7 +46,8 @@ class Supervisor {
     std::vector<std::string> arguments;
     State state = State::kRunning;
     std::unique_ptr<ChildProcess> process;
-    int64_t start_us = 0;  // Of the process or, if there is none, the earliest for the next one.
+    bool is_killed = false;  // `process` has been sent SIGKILL.
+    int64_t start_us = 0;    // Of the process or, if there is none, the earliest for the next one.
     int failure_count = 0;
     double cpu_s = 0;
   };

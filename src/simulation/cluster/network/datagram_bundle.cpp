@@ -63,8 +63,11 @@ void unpack_bundle(std::span<const uint8_t> bundle,
 BundleForwarder::BundleForwarder(const SocketAddress& address, std::vector<SocketAddress> destinations)
     : socket_(address), destinations_(std::move(destinations)) {
   std::ranges::sort(destinations_, {}, &SocketAddress::port);
-  thread_ = start_receiving_thread(socket_, [this](std::span<const uint8_t> bundle, const SocketAddress&) {
-    unpack_bundle(bundle, std::bind_front(&BundleForwarder::forward_datagram, this));
+  thread_ = start_socket_thread(socket_, [this] {
+    socket_.wait_readable(kIdleTimeoutUs);
+    socket_.receive([this](std::span<const uint8_t> bundle, const SocketAddress& /*source*/) {
+      unpack_bundle(bundle, std::bind_front(&BundleForwarder::forward_datagram, this));
+    });
     socket_.flush();
   });
 }

@@ -50,11 +50,9 @@ TimeServer::TimeServer(const Layout& layout, const SecretKey& secret, const RunI
     : identity_(identity),
       page_(std::move(page)),
       port_(open_time_port(layout, secret, layout.get_options().plant_host, 0, layout.get_host_count())),
-      thread_([this](const std::stop_token& stop) {
-        while (!stop.stop_requested()) {
-          port_.exchange_datagrams(kStopCheckPeriodUs, std::bind_front(&TimeServer::answer_request, this));
-        }
-      }) {}
+      thread_(start_socket_thread(port_.get_socket(), [this] {
+        port_.exchange_datagrams(kIdleTimeoutUs, std::bind_front(&TimeServer::answer_request, this));
+      })) {}
 
 void TimeServer::answer_request(const LinkMessage& message) {
   const std::optional<TimeRequest> request = decode_message<TimeRequest>(message.payload);
@@ -78,15 +76,15 @@ TimeClient::TimeClient(const Layout& layout, size_t host_index, const SecretKey&
       page_(std::move(page)),
       port_(open_time_port(layout, secret, host_index, layout.get_options().plant_host,
                            layout.get_options().plant_host + 1)) {
-  thread_ = std::jthread(
-      [this, period_us = get_poll_period_us(layout.get_host_count())](const std::stop_token& stop) {
-        for (int64_t next_request_us = 0; !stop.stop_requested();) {
-          if (read_monotonic_us() >= next_request_us) {
-            send_request();
-            next_request_us = read_monotonic_us() + period_us;
-          }
-          port_.exchange_datagrams(kStopCheckPeriodUs, std::bind_front(&TimeClient::handle_answer, this));
+  const int64_t period_us = get_poll_period_us(layout.get_host_count());
+  thread_ =
+      start_socket_thread(port_.get_socket(), [this, period_us, next_request_us = int64_t{0}]() mutable {
+        if (read_monotonic_us() >= next_request_us) {
+          send_request();
+          next_request_us = read_monotonic_us() + period_us;
         }
+        port_.exchange_datagrams(next_request_us - read_monotonic_us(),
+                                 std::bind_front(&TimeClient::handle_answer, this));
       });
 }
 
