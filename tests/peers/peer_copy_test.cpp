@@ -59,13 +59,47 @@ class PeerCopyTest : public testing::TestWithParam<std::string> {
           historian->handle_tick(now_ms);
         }
       }
-      for (; !datagrams.empty(); datagrams.pop_front()) {
-        const auto& [index, bytes] = datagrams.front();
-        if (std::optional<Historian>& historian = historians[index]; historian && !random.draw_bool(loss)) {
-          historian->handle_peer_message(now_ms, 1 - index, bytes);
-        }
+      deliver_datagrams();
+    }
+  }
+
+  void deliver_datagrams() {
+    for (; !datagrams.empty(); datagrams.pop_front()) {
+      const auto& [index, bytes] = datagrams.front();
+      if (std::optional<Historian>& historian = historians[index]; historian && !random.draw_bool(loss)) {
+        historian->handle_peer_message(now_ms, 1 - index, bytes);
       }
     }
+  }
+
+  // One tick of a deployment, whose historians commit once a second.
+  void run_tick_with_commits() {
+    run_ticks(1);
+    for (int second = 1; second < 5; ++second) {
+      now_ms += 1000;
+      for (std::optional<Historian>& historian : historians) {
+        historian.value().commit(now_ms);
+      }
+      deliver_datagrams();
+    }
+    now_ms -= 4000;
+  }
+
+  // At the first historian, up to the present. A retired site is not awaited, so only these levels keep the
+  // second one catching up.
+  void start_with_levels(int64_t level_count) {
+    for (CatalogueSite& site : catalogue) {
+      site.is_retired = true;
+    }
+    start_historian(0);
+    Database database(locations[0], StoreAccess::kReadWrite);
+    Transaction transaction(database);
+    Statement insert(database, "INSERT INTO level_rows VALUES(1, ?, -1, 300, NULL, ?)");
+    for (int64_t index = 0; index < level_count; ++index) {
+      insert.run(index * now_ms / level_count, kNoChecksum);
+    }
+    transaction.commit();
+    start_historian(1);
   }
 
   // A boot and then readings, with the gateway's site.
@@ -200,23 +234,9 @@ TEST_P(PeerCopyTest, LevelsAndAlarmActionsAreCopiedOnceAndTheLatestShelvingCount
 }
 
 TEST_P(PeerCopyTest, AnEmptyStoreIsCatchingUpUntilItHasEveryLevelUpToThePresent) {
-  // A retired site is not awaited, so only the levels keep the historian catching up.
-  for (CatalogueSite& site : catalogue) {
-    site.is_retired = true;
-  }
-  start_historian(0);
-  // More than one commit takes, up to the present.
+  // More than one commit takes.
   constexpr int64_t kLevelCount = 60'000;
-  {
-    Database database(locations[0], StoreAccess::kReadWrite);
-    Transaction transaction(database);
-    Statement insert(database, "INSERT INTO level_rows VALUES(1, ?, -1, 300, NULL, ?)");
-    for (int64_t index = 0; index < kLevelCount; ++index) {
-      insert.run(index * now_ms / kLevelCount, kNoChecksum);
-    }
-    transaction.commit();
-  }
-  start_historian(1);
+  start_with_levels(kLevelCount);
   Database database(locations[1], StoreAccess::kReadOnly);
   const auto is_catching_up = [&] {
     return query_integer(database, "SELECT is_catching_up FROM heartbeat") != 0;
@@ -227,6 +247,19 @@ TEST_P(PeerCopyTest, AnEmptyStoreIsCatchingUpUntilItHasEveryLevelUpToThePresent)
   }
   EXPECT_FALSE(is_catching_up());
   EXPECT_EQ(query_integer(database, "SELECT count(*) FROM level_rows"), kLevelCount);
+}
+
+TEST_P(PeerCopyTest, LevelsAreCopiedFarFasterThanACityMakesThemDespiteLoss) {
+  // 2,400 sites make them in half an hour of a storm, and the copy has one minute.
+  constexpr int64_t kLevelCount = 60'000;
+  loss = 0.05;
+  start_with_levels(kLevelCount);
+  for (int tick = 0; tick < 12; ++tick) {
+    run_tick_with_commits();
+  }
+  Database database(locations[1], StoreAccess::kReadOnly);
+  EXPECT_EQ(query_integer(database, "SELECT count(*) FROM level_rows"), kLevelCount);
+  EXPECT_EQ(query_integer(database, "SELECT is_catching_up FROM heartbeat"), 0);
 }
 
 TEST_P(PeerCopyTest, ASilentPeerRaisesAnAlarmAndHoldsUpNoCommit) {

@@ -19,6 +19,11 @@ constexpr size_t kMaxOpenRequestCount = 16;
 // These bound the work that one commit takes on: about 50,000 records and 20,000 rows.
 constexpr size_t kMaxRecordRequestCount = 512;
 constexpr size_t kMaxRowRequestCount = 384;
+// A peer has one open row request, so each loss stops its copy until the next commit repeats the request.
+// After a repeat, this many requests are sent twice, which makes the next stop rarer.
+constexpr int64_t kRowRepeatDelayMs = 500;
+constexpr int kDuplicatedRequestCount = 256;
+constexpr int64_t kMaxRowPassMs = 60'000;
 // Two clocks within 1,000 ppm each diverge by one part in this many.
 constexpr int64_t kDriftDivisor = 500;
 
@@ -48,8 +53,10 @@ void PeerCopier::handle_tick(int64_t now_ms) {
     if (!peer.is_comparing || now_ms >= peer.request_ms + kRequestTimeoutMs) {
       request_summary(now_ms, peer, peer.is_comparing ? peer.summary_request.first_site : 0);
     }
-    if (options_.has_readers && now_ms >= peer.row_request_ms + kRequestTimeoutMs) {
-      peer.is_row_request_due = true;
+    const bool needs_row_request = options_.has_readers && now_ms >= peer.row_request_ms + kRequestTimeoutMs;
+    peer.is_row_request_due |= needs_row_request;
+    if (needs_row_request || now_ms >= peer.row_pass_ms + kMaxRowPassMs) {
+      peer.row_pass_ms = now_ms;
       rows_.restart_pass(peer.index);
     }
   }
@@ -174,6 +181,22 @@ void PeerCopier::send_due_requests(int64_t now_ms) {
       peer.row_request.id = make_request_id();
       peer.row_request_ms = now_ms;
       send_message(peer, peer.row_request);
+      if (peer.duplicated_request_count > 0) {
+        --peer.duplicated_request_count;
+        ++row_request_count_;
+        send_message(peer, peer.row_request);
+      }
+    }
+  }
+}
+
+// A repeat keeps its id, so a late answer to any copy counts.
+void PeerCopier::repeat_row_requests(int64_t now_ms) {
+  for (Peer& peer : peers_) {
+    if (peer.row_request_ms != INT64_MIN && now_ms >= peer.row_request_ms + kRowRepeatDelayMs &&
+        !peer.is_silent()) {
+      peer.duplicated_request_count = kDuplicatedRequestCount;
+      send_message(peer, peer.row_request);
     }
   }
 }
@@ -193,6 +216,7 @@ void PeerCopier::begin_commit() {
 
 void PeerCopier::finish_commit(int64_t now_ms) {
   std::erase_if(copies_, [](const auto& entry) { return entry.second.state == Copy::State::kCommitting; });
+  repeat_row_requests(now_ms);
   send_due_requests(now_ms);
 }
 

@@ -81,8 +81,10 @@ class PeerCopier {
     int64_t request_ms = 0;
     RowRequest row_request;  // The last one.
     bool is_row_request_due = false;
-    int64_t row_request_ms = INT64_MIN;
-    bool has_sent_rows = false;  // A pass over its tables has ended since this boot.
+    int64_t row_request_ms = INT64_MIN;  // INT64_MIN unless it awaits its answer.
+    int64_t row_pass_ms = 0;             // When the pass over the tables last returned to the first.
+    int duplicated_request_count = 0;    // This many further row requests are sent twice.
+    bool has_sent_rows = false;          // A pass over its tables has ended since this boot.
 
     bool is_silent() const;
   };
@@ -106,6 +108,7 @@ class PeerCopier {
   void send_message(const Peer& peer, const PeerMessage& message) const;
   void request_summary(int64_t now_ms, Peer& peer, uint32_t first_site);
   void send_due_requests(int64_t now_ms);
+  void repeat_row_requests(int64_t now_ms);
 
   const Catalogue& catalogue_;
   const HistorianOptions& options_;
