@@ -26,8 +26,9 @@ TRACE_HEADERS = {
     "acknowledgements": "time_ms,site,epoch,first_sequence,last_sequence",
     "missing_leases": "time_ms,end_ms,site",
 }
-RECORD_QUERY = """SELECT upper(site), epoch, sequence, time_ms, kind, upper(asset), value, volume_ml, reason,
-                         command_sequence, is_raised, gap_last_sequence, total_ml, author FROM records"""
+RECORD_QUERY = """SELECT upper(site), epoch, sequence, time_ms - ?, kind, upper(asset), value, volume_ml,
+                         reason, command_sequence, is_raised, gap_last_sequence, total_ml, author
+                  FROM records"""
 RELEASED_AUTHOR_QUERY = """SELECT target.author FROM orders JOIN orders AS target
                            ON (target.site_id, target.order_id) = (orders.site_id, orders.target_id)
                            WHERE orders.action >= 2 AND orders.state = 1"""
@@ -148,11 +149,13 @@ def parse_name(cell: str) -> str:
 
 
 class Run:
-    def __init__(self, directories: list[Path], findings: Findings) -> None:
+    def __init__(self, directories: list[Path], findings: Findings, origin_ms: int = 0,
+                 duration_ms: int = 0) -> None:
+        """A rehearsal's records count from `origin_ms` before its storm, and its summary has no duration."""
         self.summary: dict[str, Any] = json.loads(find_only_file(directories, "summary.json").read_text())
         uri = find_only_file(directories, "historian.sqlite").resolve().as_uri() + "?mode=ro"
         with contextlib.closing(sqlite3.connect(uri, uri=True)) as database:
-            self.records = [Record(*row) for row in database.execute(RECORD_QUERY)]
+            self.records = [Record(*row) for row in database.execute(RECORD_QUERY, [origin_ms])]
             self.database_facts = {name: database.execute(query).fetchone()[0]
                                    for name, query in DATABASE_QUERIES.items()}
             self.released_authors = {row[0] for row in database.execute(RELEASED_AUTHOR_QUERY)}
@@ -162,30 +165,26 @@ class Run:
         self.storage = {
             row["site"].upper(): Storage(row["revoking_mm_per_h"], [name.upper() for name in row["gauges"]])
             for row in (json.loads(plan_path.read_text())["sites"] if plan_path.exists() else [])}
-        self.duration_ms = int(1000 * self.summary["run"]["simulated_s"])
+        self.duration_ms = duration_ms or int(1000 * self.summary["run"]["simulated_s"])
         self.site_records = group_by(self.records, lambda record: record.site)
         self.commands = {(record.site, record.epoch, record.sequence): record
                          for record in self.records if record.kind == "command"}
-        self.actuations = [
+        self.set_actuations([
             Actuation(int(time_ms), parse_name(site), int(epoch), int(sequence), parse_name(asset),
                       float(value), float(depth_m), int(age_ms))
             for time_ms, site, epoch, sequence, asset, value, depth_m, age_ms
-            in read_trace(directories, "actuations", findings)]
-        self.asset_actuations = group_by(self.actuations, lambda actuation: actuation.asset)
-        self.offers = [LeaseChange(int(time_ms), parse_name(site), "", float(flow_lps))
-                       for time_ms, site, flow_lps in read_trace(directories, "offers", findings)]
-        self.holdings = [LeaseChange(int(time_ms), parse_name(site), parse_name(branch), float(flow_lps))
-                         for time_ms, site, branch, flow_lps in read_trace(directories, "holdings", findings)]
-        self.own_holdings = group_by(self.holdings, lambda holding: holding.branch)
+            in read_trace(directories, "actuations", findings)])
+        self.set_leases([LeaseChange(int(time_ms), parse_name(site), "", float(flow_lps))
+                         for time_ms, site, flow_lps in read_trace(directories, "offers", findings)],
+                        [LeaseChange(int(time_ms), parse_name(site), parse_name(branch), float(flow_lps))
+                         for time_ms, site, branch, flow_lps
+                         in read_trace(directories, "holdings", findings)])
         self.releases = group_by(
             (Release(int(time_ms), parse_name(site), float(flow_lps), reason, *map(float, state[2:]))
              for (time_ms, site, flow_lps, reason), state
              in zip(read_trace(directories, "releases", findings),
                     read_trace(directories, "release_states", findings))),
             lambda release: release.site)
-        self.branches: dict[str, set[str]] = defaultdict(set)
-        for holding in self.holdings:
-            self.branches[holding.site].add(holding.branch)
         self.depths_m: dict[str, list[tuple[int, float]]] = defaultdict(lambda: [(0, 0.0)])
         for time_ms, site, depth_m in read_trace(directories, "depths", findings):
             self.depths_m[parse_name(site)].append((int(time_ms), float(depth_m)))
@@ -209,6 +208,18 @@ class Run:
         self.missing_spans: dict[str, list[tuple[int, int]]] = defaultdict(list)
         for start_ms, end_ms, site in read_trace(directories, "missing_leases", findings):
             self.missing_spans[parse_name(site)].append((int(start_ms), int(end_ms)))
+
+    def set_actuations(self, actuations: list[Actuation]) -> None:
+        self.actuations = actuations
+        self.asset_actuations = group_by(actuations, lambda actuation: actuation.asset)
+
+    def set_leases(self, offers: list[LeaseChange], holdings: list[LeaseChange]) -> None:
+        self.offers = offers
+        self.holdings = holdings
+        self.own_holdings = group_by(holdings, lambda holding: holding.branch)
+        self.branches: dict[str, set[str]] = defaultdict(set)
+        for holding in self.holdings:
+            self.branches[holding.site].add(holding.branch)
 
     def get_command(self, actuation: Actuation) -> Record | None:
         return self.commands.get((actuation.site, actuation.epoch, actuation.sequence))

@@ -1,0 +1,158 @@
+"""The machines of a deployment: a directory as the disk, and the processes that run on it."""
+
+import contextlib
+import re
+import shutil
+import signal
+import sqlite3
+import subprocess
+import time
+from pathlib import Path
+
+from .network import FIRST_SITE_PORT, HISTORIAN_PORTS, WATCH_PORTS
+
+POSTGRES_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
+POSTGRES_PORT = 5432
+CONFIG_NAMES = ("historian.toml", "historian-2.toml")
+QUERY_TIMEOUT_S = 60
+
+
+class Machine:
+    def __init__(self, name: str, port: int, program: Path, run_directory: Path) -> None:
+        self.name = name
+        self.port = port
+        self.program = program
+        self.run_directory = run_directory
+        self.disk = run_directory / "disks" / name
+        self.image = run_directory / "images" / name
+        self.processes: list[subprocess.Popen[bytes]] = []
+        self.install_files()
+
+    def install_files(self) -> None:
+        raise NotImplementedError
+
+    def start_programs(self) -> None:
+        raise NotImplementedError
+
+    def start_process(self, *words: object) -> subprocess.Popen[bytes]:
+        with open(self.run_directory / "logs" / f"{self.name}.log", "a") as log:
+            return subprocess.Popen(list(map(str, words)), stdin=subprocess.DEVNULL, stdout=log, stderr=log,
+                                    cwd=self.disk)
+
+    def send_signal(self, number: signal.Signals) -> None:
+        for process in self.processes:
+            process.send_signal(number)
+
+    def list_exit_statuses(self) -> list[int]:
+        """Of the processes that have ended by themselves."""
+        return [process.returncode for process in self.processes if process.poll() is not None]
+
+    def stop_programs(self, number: signal.Signals = signal.SIGKILL) -> None:
+        self.send_signal(number)
+        while self.processes:
+            self.processes.pop().wait()
+
+    def erase_disk(self) -> None:
+        shutil.rmtree(self.disk)
+        self.install_files()
+
+    def save_image(self) -> None:
+        self.send_signal(signal.SIGSTOP)
+        shutil.copytree(self.disk, self.image)
+        self.send_signal(signal.SIGCONT)
+
+    def restore_image(self) -> None:
+        shutil.rmtree(self.disk)
+        self.image.rename(self.disk)
+
+
+class SiteMachine(Machine):
+    def __init__(self, name: str, index: int, program: Path, run_directory: Path) -> None:
+        super().__init__(name, FIRST_SITE_PORT + index, program, run_directory)
+
+    def install_files(self) -> None:
+        shutil.copytree(self.run_directory / "deployment/sites" / self.name, self.disk)
+
+    def start_programs(self) -> None:
+        lease_path = self.run_directory / "leases" / self.name
+        options = [] if lease_path.exists() else ["--last-epoch", "0"]
+        self.processes = [self.start_process(f"{self.program}-controller", "--config", "controller.toml",
+                                             "--lease-trace", lease_path, *options)]
+
+
+class HistorianMachine(Machine):
+    """A historian on SQLite, and a `watch` that can open only this machine's store."""
+
+    def __init__(self, index: int, program: Path, run_directory: Path) -> None:
+        self.index = index
+        super().__init__(f"historian-{index + 1}", HISTORIAN_PORTS[index], program, run_directory)
+
+    def install_files(self) -> None:
+        """The accounts are left out, since the manual says that they come from the historians."""
+        shutil.copytree(self.run_directory / "deployment", self.disk / "deployment",
+                        ignore=shutil.ignore_patterns("root.key", "accounts.json*"))
+        shutil.copy(self.disk / "deployment" / CONFIG_NAMES[self.index], self.disk / CONFIG_NAMES[0])
+        peer_path = self.disk / "deployment" / CONFIG_NAMES[1 - self.index]
+        peer_path.write_text(re.sub("(?m)^store = .*", f'store = "{self.disk}/remote/historian.sqlite"',
+                                    peer_path.read_text()))
+
+    def start_programs(self) -> None:
+        self.processes = [
+            self.start_process(f"{self.program}-historian", "--config", self.disk / CONFIG_NAMES[0]),
+            self.start_process(self.program, "watch", "deployment", "--port", WATCH_PORTS[self.index])]
+
+    def make_query_command(self, statements: list[str]) -> list[str]:
+        return ["sqlite3", "-readonly", "-csv", str(self.disk / "historian.sqlite"), "BEGIN", *statements]
+
+    def query_store(self, *statements: str) -> list[str] | None:
+        """Returns the CSV lines of one snapshot, or None if the store cannot be read."""
+        with contextlib.suppress(subprocess.SubprocessError):
+            return subprocess.run(self.make_query_command(list(statements)), text=True, capture_output=True,
+                                  check=True, timeout=QUERY_TIMEOUT_S).stdout.splitlines()
+        return None
+
+    def copy_store(self, path: Path) -> None:
+        with contextlib.closing(sqlite3.connect(self.disk / "historian.sqlite")) as database:
+            database.execute("VACUUM INTO ?", [str(path)])
+
+
+class PostgresHistorianMachine(HistorianMachine):
+    """The same with a PostgreSQL server, which listens only in the run's network namespace."""
+
+    URI = f"postgresql://postgres@127.0.0.1:{POSTGRES_PORT}/postgres"
+    database: subprocess.Popen[bytes] | None = None
+
+    def start_postgres_program(self, name: str, *arguments: object) -> subprocess.Popen[bytes]:
+        return self.start_process("setpriv", "--reuid", "postgres", "--regid", "postgres", "--clear-groups",
+                                  POSTGRES_DIRECTORY / name, "-D", "postgres", *arguments)
+
+    def install_files(self) -> None:
+        super().install_files()
+        (self.disk / "postgres").mkdir(0o700)
+        shutil.chown(self.disk / "postgres", "postgres")
+        if self.start_postgres_program("initdb", "--encoding", "UTF8", "--no-sync").wait() != 0:
+            raise RuntimeError(f"initdb failed; see logs/{self.name}.log")
+
+    def start_database(self) -> None:
+        self.database = self.start_postgres_program("postgres", "-p", POSTGRES_PORT, "-k", "")
+        while not self.query_store("SELECT 1"):
+            if self.database.poll() is not None:
+                raise RuntimeError(f"postgres has exited; see logs/{self.name}.log")
+            time.sleep(0.1)
+
+    def crash_database(self) -> None:
+        if self.database:
+            self.database.send_signal(signal.SIGQUIT)
+            self.database.wait()
+
+    def start_programs(self) -> None:
+        self.start_database()
+        super().start_programs()
+
+    def stop_programs(self, number: signal.Signals = signal.SIGKILL) -> None:
+        super().stop_programs(number)
+        self.crash_database()
+
+    def make_query_command(self, statements: list[str]) -> list[str]:
+        return ["psql", "-qtX", "--csv", "-v", "ON_ERROR_STOP=1", self.URI,
+                *(f"--command={text}" for text in ["BEGIN ISOLATION LEVEL REPEATABLE READ", *statements])]
