@@ -8,16 +8,22 @@ import re
 import shutil
 import sqlite3
 import subprocess
+from pathlib import Path
 
 import pytest
 from login_client import (Client, add_accounts, create_certificate, format_basic_credentials, get_password,
                           run_command, start_proxy, start_watch)
 
-from conftest import HOST, OWN_STORE, PROGRAM, TIMEOUT_S, replace_text, run_program, wait_until
+from conftest import HOST, OWN_STORE, PROGRAM, TIMEOUT_S, Pilot, replace_text, run_program, wait_until
 
 WAIT = ("--wait-s", TIMEOUT_S / 2)
 REMOVAL_QUERY = ("SELECT removal.author, lockout.author FROM orders AS removal "
                  "JOIN orders AS lockout ON lockout.order_id = removal.target_id WHERE removal.action = 3")
+
+
+def get_replica_path(pilot: Pilot) -> Path:
+    deployment_id = pilot.read_config("historian")["program"]["deployment_id"]
+    return Path(f"{pilot.get_config_path('historian')}.accounts-{deployment_id}")
 
 
 def give_order(destination, action, name, *arguments, status=0):
@@ -85,7 +91,7 @@ def test_lockouts_from_before_the_accounts_are_released_and_an_old_copy_releases
 
         # As `watch` does every few seconds.
         wait_until(lambda: run_command("account", "list", pilot.deployment) and
-                   (pilot.deployment / "historian.toml.accounts").exists())
+                   get_replica_path(pilot).exists())
         assert "the order has no login" in give_order(old_copy, "release", "divers", status=2)
         give_order(old_copy, "lockout", "fitters")
         pilot.run_command("rotate-keys")
@@ -115,7 +121,7 @@ def test_a_change_reaches_the_watch_of_another_machine_through_the_historian(run
 
         # Each machine makes a change while they cannot exchange them.
         pilot.kill_program("historian")
-        (pilot.deployment / "historian.toml.accounts").unlink()
+        get_replica_path(pilot).unlink()
         run_command("account", "remove", pilot.deployment, "alice")
         run_command("account", "change", standby, "alice", "--role", "supervisor")
         run_command("account", "password", standby_url, "bob", login="bob", lines=("a password for two",))
@@ -157,7 +163,7 @@ def test_a_lockout_needs_neither_the_accounts_file_nor_the_first_watch(running_p
     add_accounts(pilot.deployment, alice="operator")
     accounts_path = pilot.deployment / "accounts.json"
     with start_watch(pilot.deployment) as dead_url:
-        wait_until((pilot.deployment / "historian.toml.accounts").exists)
+        wait_until(get_replica_path(pilot).exists)
     accounts_path.write_text("{")
     with start_watch(pilot.deployment) as url:
         wait_until(lambda: Client(url).send_request("/api/state")[0] == 401)
@@ -166,7 +172,7 @@ def test_a_lockout_needs_neither_the_accounts_file_nor_the_first_watch(running_p
     assert "accounts.json" in run_command("account", "remove", pilot.deployment, "alice", status=2)
 
     pilot.kill_program("historian")
-    (pilot.deployment / "historian.toml.accounts").write_text("{")
+    get_replica_path(pilot).write_text("{")
     pilot.start_program("historian")
     with start_watch(pilot.deployment) as url:
         assert Client(url).send_request("/api/state")[0] == 503
@@ -192,8 +198,8 @@ def test_a_backup_restores_the_accounts_after_the_loss_of_the_only_historians_di
     pilot.run_command("backup", backup_path)
     # A backup from a directory that has lost the accounts keeps those of the file that it replaces.
     pilot.kill_program("historian")
-    for name in ("accounts.json", "historian.toml.accounts"):
-        (pilot.deployment / name).unlink(missing_ok=True)
+    for path in (pilot.deployment / "accounts.json", get_replica_path(pilot)):
+        path.unlink(missing_ok=True)
     pilot.start_program("historian")
     pilot.run_command("backup", backup_path)
     assert b"$argon2id$" not in backup_path.read_bytes()
@@ -351,3 +357,22 @@ def test_a_terminal_is_asked_twice_for_a_password_and_does_not_show_it(pilot, re
     os.close(slave)
     assert process.returncode == status and b"a long password" not in transcript
     assert (pilot.deployment / "accounts.json").exists() == (status == 0)
+
+
+def test_a_new_deployment_takes_no_accounts_from_the_one_that_its_historian_served_before(pilot: Pilot) -> None:
+    def list_confirmed_accounts() -> str:
+        result = run_program("account", "list", pilot.deployment)
+        return "" if "has not confirmed" in result.stderr else str(result.stdout)
+
+    pilot.commission()
+    pilot.start_program("historian")
+    add_accounts(pilot.deployment, trainee="supervisor")
+    wait_until(list_confirmed_accounts)
+    pilot.kill_program("historian")
+    [old_copy] = pilot.deployment.glob("historian.toml.accounts*")
+    old_text = old_copy.read_text()
+    shutil.rmtree(pilot.deployment)
+    pilot.commission()
+    old_copy.write_text(old_text)
+    pilot.start_program("historian")
+    assert "trainee" not in wait_until(list_confirmed_accounts)

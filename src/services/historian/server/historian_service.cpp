@@ -55,7 +55,9 @@ class HistorianService {
                                             "stormmesh_open_historian_devices", program_.get_port())),
         server_(make_settings(), {}, std::bind_front(&HistorianService::make_options, this),
                 std::bind_front(&HistorianService::handle_failure, this)),
-        accounts_(config_path.string() + ".accounts"),
+        // The machine may have served an earlier deployment, whose accounts must not enter this one.
+        accounts_(
+            fmt::format("{}.accounts-{}", config_path.string(), program_.get_config().program.deployment_id)),
         last_store_path_(config_path.string() + ".last-store") {
     last_stores_text_ = exists(last_store_path_) ? read_text_file(last_store_path_, kMaxConfigBytes)
                                                  : find_configured_previous_store() + "\n";
