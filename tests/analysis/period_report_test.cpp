@@ -167,6 +167,21 @@ TEST_F(PeriodReport, APeriodInsideAnOutageIsUnknownAndNotFreeOfSpills) {
   EXPECT_EQ(read_outfall({5 * kDayMs, 15 * kDayMs}).coverage_fraction, 0.5);
 }
 
+TEST_F(PeriodReport, AMappedGaugeThatIsSilentThroughoutThePeriodHasNoCoverage) {
+  log_until(10 * kDayMs);
+  commit_log();
+  store.now_ms = 100 * kDayMs;
+  store.commit();
+  const TimeRange period{50 * kDayMs, 51 * kDayMs};
+  const DeploymentHistory history(store.location, kCalendar, period);
+  std::vector<GaugeRain> gauges = history.read_rain(period);
+  // Site 1 has logged no rain before the period, so its gauge was mapped later.
+  add_silent_gauges(history.get_reader().get_database(), period, std::array<SiteIndex, 2>{0, 1}, gauges);
+  ASSERT_EQ(gauges.size(), 1);
+  const SpillReturn spill_return{history.get_catalogue(), kCalendar.start_unix_s, period, {}, gauges};
+  EXPECT_THAT(spill_return.format_rain_csv(), EndsWith(",2100-02-20T00:00:00Z,2100-02-21T00:00:00Z,,0.0\n"));
+}
+
 // 10 L/s for an hour before the outage and an hour after it, and 500 m3 at some time within it.
 TEST_F(PeriodReport, AnOutageAcrossAnEdgeGivesNeitherPeriodAShareOfItsVolume) {
   log_until(10 * kDayMs - kHourMs);

@@ -53,6 +53,16 @@ PageJson describe_site(const CatalogueSite& site, SiteStatus status, const SiteC
           {"gap_count", counts.get_count(RecordKind::kGap)}};
 }
 
+std::vector<SiteIndex> list_mapped_gauges(const Deployment& deployment) {
+  std::vector<SiteIndex> sites;
+  for (const ControllerConfig& config : deployment.load_sites()) {
+    if (config.site.has_rain_gauge && config.state != ServiceState::kRetired) {
+      sites.push_back(config.site.site);
+    }
+  }
+  return sites;
+}
+
 }  // namespace
 
 std::vector<std::filesystem::path> write_deployment_report(const std::filesystem::path& directory,
@@ -63,8 +73,10 @@ std::vector<std::filesystem::path> write_deployment_report(const std::filesystem
   const HistorianReader& reader = history.get_reader();
   const Catalogue& catalogue = history.get_catalogue();
   const TimeRange period = history.get_period();
+  std::vector<GaugeRain> gauges = history.read_rain(period);
+  add_silent_gauges(reader.get_database(), period, list_mapped_gauges(deployment), gauges);
   const SpillReturn spill_return{catalogue, deployment.get_record().calendar.start_unix_s, period,
-                                 history.read_spills(), history.read_rain(period)};
+                                 history.read_spills(), std::move(gauges)};
   std::map<size_t, SiteCounts> counts;
   RevocationCounter revocations;
   const LogVerification verification =

@@ -94,6 +94,25 @@ std::vector<GaugeRain> read_recorded_rain(Database& database, TimeRange period) 
   return gauges;
 }
 
+void add_silent_gauges(Database& database, TimeRange period, std::span<const SiteIndex> mapped_sites,
+                       std::vector<GaugeRain>& gauges) {
+  for (const SiteIndex site : mapped_sites) {
+    const auto position = std::ranges::lower_bound(gauges, site, {}, &GaugeRain::site);
+    if (position != gauges.end() && position->site == site) {
+      continue;
+    }
+    bool has_earlier_record = false;
+    database.scan_records({.first_site = site,
+                           .last_site = site,
+                           .kind = RecordKind::kRain,
+                           .period = {INT64_MIN, period.from_ms}},
+                          [&](const StoredRecord& /*stored*/) { has_earlier_record = true; });
+    if (has_earlier_record) {
+      gauges.insert(position, {site, {{period.from_ms, period.to_ms}}});
+    }
+  }
+}
+
 bool is_rain_observed(std::span<const GaugeRain> gauges, TimeRange period) {
   std::vector<std::pair<int64_t, int64_t>> complete_ranges;
   for (const GaugeRain& gauge : gauges) {

@@ -39,6 +39,11 @@ struct GaugeRain {
 // it exactly.
 std::vector<GaugeRain> read_recorded_rain(Database& database, TimeRange period);
 
+// Adds each of `mapped_sites` that has logged rain before `period` and is not in `gauges`, as unknown
+// throughout it.
+void add_silent_gauges(Database& database, TimeRange period, std::span<const SiteIndex> mapped_sites,
+                       std::vector<GaugeRain>& gauges);
+
 // Whether at each instant of `period` at least one gauge was counting.
 bool is_rain_observed(std::span<const GaugeRain> gauges, TimeRange period);
 
