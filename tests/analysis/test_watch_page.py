@@ -243,6 +243,8 @@ def test_a_disconnected_page_shows_no_reading_as_current_and_its_ages_go_on(page
     server.is_stopped = True
     page.wait_for_text("#asset-status", "unknown; was")
     page.wait_for_text("#asset-status", " h ago")
+    status_text = page.read_text("#asset-status")
+    page.wait_until(lambda: page.read_text("#asset-status") != status_text)
     assert all(text.startswith("unknown; was") for _, text in page.read_table("#asset-status")[:3])
     assert "0 of 24" in page.read_text("#tiles") and "are unknown" in page.read_text("#active-orders")
     assert {row[1] for row in page.read_table("#spills")} == {"unknown"}

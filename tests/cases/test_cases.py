@@ -77,7 +77,10 @@ def check_no_harm(case, runner, policies=("local", "mesh")):
 
 
 def check_median_harm(case, runner, bounds):
-    """No run of `radio_seeds` fails a check outside `bounds`, and most keep within them."""
+    """No run of `radio_seeds` fails a check outside `bounds`, and most keep within them.
+
+    Returns each run's failed checks.
+    """
     def run_seed(seed):
         seed_runner = copy.copy(runner)
         seed_runner.output_directory = runner.output_directory / f"seed-{seed}"
@@ -93,6 +96,7 @@ def check_median_harm(case, runner, bounds):
     for name, bound in bounds.items():
         assert max(run.get(name, 0) for run in runs) <= case.get("worst_run_bound", bound), runs
         assert statistics.median(run.get(name, 0) for run in runs) <= bound, runs
+    return runs
 
 
 def check_value(case, runner):
@@ -169,7 +173,9 @@ def test_case_does_no_harm_with_the_storage_trial(name, plant, tmp_path):
     case, runner = CASES[name], CaseRunner(CASE_DIRECTORY / name, plant, tmp_path)
     if "radio_seeds" in case:
         check_no_harm(case, runner, policies=["local"])
-        check_median_harm(case, runner, dict.fromkeys(case["unrestricted_bounds"], 0))
+        runs = check_median_harm(case, runner, dict.fromkeys(case["unrestricted_bounds"], 0))
+        if any(runs):
+            pytest.xfail(f"some seeds do harm at the defaults: {runs}")
     else:
         check_no_harm(case, runner)
 

@@ -162,8 +162,10 @@ SeedResult run_group_scenario(const City& city, uint64_t seed, const std::filesy
     }
   };
   Simulation simulation(city, options);
+  RecoveryChecker recovery(convert_to_ms(city.model.options.duration_s));
   while (!simulation.is_finished()) {
     simulation.step();
+    recovery.record_period(simulation);
     checker.record_period(simulation.get_plant());
   }
   const RunSummary summary = simulation.finish();
@@ -174,6 +176,9 @@ SeedResult run_group_scenario(const City& city, uint64_t seed, const std::filesy
       result.audit.has_passed() ? "" : format_audit_report(result.audit) + group.describe_faults() + "\n";
   for (const std::string& line : checker.finish_checks()) {
     result.failure += line + "\n";
+  }
+  for (const std::string& line : recovery.list_unrecovered_sites()) {
+    result.failure += fmt::format("not back on the mesh: {}\n", line);
   }
   if (!summary.undrained_sites.empty()) {
     result.failure += fmt::format("logs not drained: {}\n", fmt::join(summary.undrained_sites, " "));

@@ -169,6 +169,11 @@ void GroupChecker::check_operators() {
         client->settled_ms.value_or(INT64_MAX) > start_ms + (is_lockout ? kMaxConfirmationMs : kRecoveryMs)) {
       add_violation("not confirmed in time", name);
     }
+    // A full PLC is the only cause for which a historian may refuse a lockout.
+    if (is_lockout && !client->refusal.empty() &&
+        client->refusal.find("after one is released") == std::string::npos) {
+      add_violation("lockout refused", fmt::format("{}: {}", name, client->refusal));
+    }
     // The owner's next order may end it before it arrives, and a full PLC has no word for it.
     const bool has_successor = std::any_of(std::next(client), clients.end(), [&](const auto& later) {
       const OperatorEvent& event = *later.event;

@@ -70,6 +70,17 @@ TEST(Rest, RainWakesEverySiteWithinFourMinutesAndTheyRestAgain) {
   EXPECT_EQ(run.count_alarms(AlarmCode::kHardwareTrip), 0);
 }
 
+// The audit excuses a rest in up to 2 mm/h.
+TEST(Rest, ADrizzleJustAboveTheLeakKeepsEverySiteAwake) {
+  const SimulatedRun run({.duration_h = 7, .rain_steps = {{0, 0}, {180, 1.5}, {420, 0}}});
+  run.expect_recovery();
+  const std::vector<int64_t> wakes_ms = list_transitions_ms(run, false);
+  EXPECT_EQ(std::ssize(wakes_ms), count_actuator_sites(run.city));
+  // The third tip is the first cause.
+  EXPECT_THAT(wakes_ms, testing::Each(testing::Le(3 * kHourMs + 3 * 480'000 + 240'000)));
+  EXPECT_THAT(list_transitions_ms(run, true), testing::Each(testing::Lt(3 * kHourMs)));
+}
+
 TEST(Rest, WithDeadGaugesTheLevelsWakeTheMeshAndItSavesAsMuch) {
   const std::string fault = format_fault("rain_gauge_dead", 0, 8 * 3600, "fraction = 1");
   RunSpecification specification = make_dry_spell(fault, 8, 15);

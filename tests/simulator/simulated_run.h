@@ -27,7 +27,7 @@ struct RunSpecification {
   size_t thread_count = 1;
   bool skips_idle_samples = true;
   // In place of the generated storm: minutes, and the rain at every gauge from then on in mm/h.
-  std::vector<std::pair<int, int>> rain_steps;
+  std::vector<std::pair<int, double>> rain_steps;
   bool may_rest = true;
 };
 
