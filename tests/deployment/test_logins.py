@@ -359,7 +359,7 @@ def test_a_terminal_is_asked_twice_for_a_password_and_does_not_show_it(pilot, re
     assert (pilot.deployment / "accounts.json").exists() == (status == 0)
 
 
-def test_a_new_deployment_takes_no_accounts_from_the_one_that_its_historian_served_before(pilot: Pilot) -> None:
+def test_a_new_deployment_takes_no_accounts_from_its_historians_earlier_one(pilot: Pilot) -> None:
     def list_confirmed_accounts() -> str:
         result = run_program("account", "list", pilot.deployment)
         return "" if "has not confirmed" in result.stderr else str(result.stdout)
