@@ -11,6 +11,9 @@ class PumpDriver {
  public:
   // For every decision, with all of the outlet's pumps, available or not.
   void record_starts(const Sample& sample, ActuatorMask pumps) { starts_.record_starts(sample, pumps); }
+  // P4's account outlasts a boot, and the log does not hold it. So no pump starts by choice until the
+  // allocation has covered the largest excess that an earlier boot can have left.
+  void assume_excess(float excess_m3) { allocation_excess_m3_ = excess_m3; }
   // `gate_flow_m3s` is what the outlet's gates release, which counts against the same governor.
   void drive(const DriveInput& input, ActuatorMask pumps, const ReleaseGovernor& governor,
              float gate_flow_m3s, Proposal& proposal, DriveResult& result);

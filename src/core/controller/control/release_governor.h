@@ -18,6 +18,8 @@ class ReleaseGovernor {
   // Adds the part of P4's metering tolerance that the governor uses.
   static float add_tolerance(float flow_m3s);
 
+  // For a boot that does not know what an earlier one has spent. Returns the excess that it assumes.
+  float spend_tolerance() { return excess_m3_ = burst_m3_; }
   // Once for each decision.
   void record_release(const DriveInput& input, const Release& release);
 
