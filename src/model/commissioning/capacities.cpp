@@ -44,9 +44,16 @@ bool Capacities::is_outlet(uint32_t node, uint32_t link_index) const {
                                   ? 0
                                   : kMinReverseFlowFraction * std::fabs(trial_.usual_flows_m3s[main_link]);
   // A side branch that ends in a tank or returns to the node adds no lasting capacity.
+  const auto returns_to_node = [&] {
+    uint32_t next = other;
+    while (next != node && next != kNoIndex) {
+      next = tree_.get_next_node(next);
+    }
+    return next == node;
+  };
   return link_index == main_link ||
-         (!tree_.is_diversion(node, link_index) && tree_.get_next_node(other) != node &&
-          (flow_m3s > min_flow_m3s || (flow_m3s == 0 && link.from_node == node)));
+         (!tree_.is_diversion(node, link_index) &&
+          (flow_m3s > min_flow_m3s || (flow_m3s == 0 && link.from_node == node)) && !returns_to_node());
 }
 
 // A gate or weir has no free outlet: the pipe below it passes only what the level at `node` drives.
