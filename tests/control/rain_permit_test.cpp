@@ -189,12 +189,27 @@ TEST_F(RainPermitTest, TheRunoffRevokesEvenASiteThatNeedsNoPermit) {
 }
 
 // The flow in a surcharged reach swings with a period near 3 minutes, around a runoff of 0.
-TEST_F(RainPermitTest, KnownBugASurgeIsNoRunoff) {
-  for (const float factor : {1.0F, -1.0F, 1.0F, -1.0F}) {
-    state.local_inflow_m3s = 0.7F * factor * kFloodFlowM3s;
-    get_state_after(90);
+class SurgeTest : public RainPermitTest {
+ protected:
+  PermitState get_state_after_surges() {
+    for (const float factor : {1.0F, -1.0F, 1.0F, -1.0F}) {
+      state.local_inflow_m3s = 0.7F * factor * kFloodFlowM3s;
+      get_state_after(90);
+    }
+    return permit.get_state();
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(permit.get_state(), PermitState::kHeld), "kHeld");
+};
+
+TEST_F(SurgeTest, IsNoRunoffWhileAGaugeCountsTheRain) {
+  EXPECT_EQ(get_state_after_surges(), PermitState::kHeld);
+  state.local_inflow_m3s = 0.7F * kFloodFlowM3s;
+  EXPECT_EQ(get_state_after(180), PermitState::kRevokedByRunoff);
+}
+
+TEST_F(SurgeTest, KnownBugASurgeIsNoRunoffWithoutAGauge) {
+  config.rain = {};
+  view = {};
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_state_after_surges(), PermitState::kNotNeeded), "kNotNeeded");
 }
 
 TEST_F(RainPermitTest, StoredWaterPumpsAndReliefPipesAreNoRunoff) {
@@ -207,7 +222,7 @@ TEST_F(RainPermitTest, StoredWaterPumpsAndReliefPipesAreNoRunoff) {
   config.reach.regulated_flow_m3s = std::exchange(config.reach.pump_flow_m3s, 0);
   EXPECT_EQ(get_state_after(600), PermitState::kHeld);
   config.reach.regulated_flow_m3s = 0;
-  EXPECT_EQ(get_state_after(60), PermitState::kRevokedByRunoff);
+  EXPECT_EQ(get_state_after(120), PermitState::kRevokedByRunoff);
 }
 
 }  // namespace

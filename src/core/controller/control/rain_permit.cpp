@@ -26,10 +26,11 @@ constexpr Duration kFirstMapTimeout = 2 * kMaxDownstreamStateAge;
 constexpr float kRevokingLoad = 0.45F;
 constexpr float kRainLoad = 0.2F;
 constexpr Duration kRunoffRevocationTime = std::chrono::minutes(10);
-// The filter on the runoff averages the surges of gates upstream away, and at a well the rebound of its level
-// after a pump has stopped.
+// The filter on the runoff averages the surges of gates upstream away. The slow one also averages the swings
+// of a surcharged reach, and the rebound of a well after a pump has stopped. It would add flooding where the
+// runoff is the only warning, so gates use it only while a covering gauge counts the rain.
 constexpr float kRunoffTimeS = 30;
-constexpr float kWellRunoffTimeS = 120;
+constexpr float kSlowRunoffTimeS = 120;
 // The run of a pump behind open gates is spread over this time in the estimate of the inflow.
 constexpr float kPulseTimeS = 300;
 // This part of what the branches release from storage may pass for runoff.
@@ -63,7 +64,7 @@ void RainPermit::estimate_load(const SiteConfig& config, const ReachState& state
                                     2 * std::max(0.0F, read_m3s - state.max_outflow_error_m3s));
   const bool is_well = config.actuators[0].limits.kind == ActuatorKind::kPump;
   smooth_value(load_, runoff_m3s / reach.flood_flow_m3s, elapsed_s,
-               is_well ? kWellRunoffTimeS : kRunoffTimeS);
+               is_well || updated_at_ms_ < wet_until_ms_ ? kSlowRunoffTimeS : kRunoffTimeS);
 }
 
 void RainPermit::revoke(PermitState cause, int64_t until_ms) {
