@@ -2,6 +2,7 @@
 import csv
 import json
 import sqlite3
+import statistics
 from contextlib import closing
 from pathlib import Path
 
@@ -29,11 +30,12 @@ def write_town(rain_mm_per_h: list[float], family: str = "standard", seed: int =
     rain_path.write_text("\n".join([header, *rows, ""]))
 
 
-def run_town(control: str = "", fault: str = "", policy: str = "mesh") -> tuple[float, dict[str, float]]:
+def run_town(control: str = "", fault: str = "", policy: str = "mesh",
+             seed: int | None = None) -> tuple[float, dict[str, float]]:
     """Returns the river spill and each node's flooding, in m3. The run must keep every promise."""
     Path("city/run.toml").write_text(control + Path("city/cells.toml").read_text() + fault)
     run_program("run", "city/run.toml", "--policy", policy, "--duration-h", 7, "--threads", 1, "--out", "run",
-                "--force")
+                "--force", *([] if seed is None else ["--seed", seed]))
     with open("run/nodes.csv", newline="") as file:
         floods_m3 = {row["node"]: float(row["flood_m3"]) for row in csv.DictReader(file)}
     return json.loads(Path("run/summary.json").read_text())["water"]["river_spill_ml"] / 1e6, floods_m3
@@ -61,7 +63,11 @@ def test_permits_keep_the_saving_of_unrestricted_storage_in_ordinary_rain() -> N
 def test_a_shower_with_a_heavy_spell_keeps_most_of_the_saving() -> None:
     write_town([6] * 18 + [22] + [6] * 3)
     passive_m3 = run_town(policy="passive")[0]
-    assert passive_m3 - run_town()[0] > 0.7 * (passive_m3 - run_town(ALL_STORAGE)[0])
+    # One run keeps from 44 to 76%.
+    default_m3, all_m3 = (
+        passive_m3 - statistics.median(run_town(control, seed=seed)[0] for seed in range(90000, 90009))
+        for control in ("", ALL_STORAGE))
+    assert default_m3 > 0.7 * all_m3
 
 
 def test_a_coarse_bucket_keeps_the_saving_in_light_rain() -> None:

@@ -109,6 +109,31 @@ TEST(ExpectedFailure, P4HoldsAtAWeirWhoseGaugeReadsLow) {
                           "outflow_m3s");
 }
 
+TEST(GateControl, P4HoldsAtADrownedGateWhoseGaugesErrInOppositeDirections) {
+  for (const float head_m : {0.1F, 0.15F, 0.2F, 0.3F, 0.5F}) {
+    SCOPED_TRACE(head_m);
+    TestTank tank({make_gate()}, {.offset_m = -kMaxGaugeErrorM, .head_m = head_m});
+    tank.depth_m = 2.5F;
+    tank.readings[0].position = tank.readings[0].target = 0.1F;
+    const double outflow_m3s = tank.run(kHourS, kShareM3s).mean_outflow_m3s;
+    EXPECT_LT(outflow_m3s, (1 + kMeteringFraction) * kShareM3s + 0.005F);
+    EXPECT_GT(outflow_m3s, 0.85 * kShareM3s);
+  }
+}
+
+TEST(PumpControl, P4ABootAfterAnEarlierCommandWaitsUntilTheAllocationHasCoveredARun) {
+  for (const uint32_t sequence : {0, 7}) {
+    TestTank tank({make_pump(0.3F)});
+    tank.depth_m = 2;
+    tank.readings[0].position = tank.readings[0].target = 0;
+    tank.readings[0].last_key.sequence = sequence;
+    tank.restore_state();
+    // The tolerance is 45 m3, which the share covers in 450 s.
+    EXPECT_EQ(tank.run(380, 0).mean_outflow_m3s > 0, sequence == 0);
+    EXPECT_GT(tank.run(1200, 0).mean_outflow_m3s, 0);
+  }
+}
+
 TEST(GateControl, NoisyPressureCannotExceedTheReversalLimit) {
   TestTank tank({make_gate()});
   tank.depth_m = 1.5F;

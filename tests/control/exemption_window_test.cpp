@@ -18,7 +18,7 @@ class ExemptionWindowTest : public testing::Test {
   void record(int duration_s, float depth_m, float flow_m3s, bool is_metered = true) {
     for (int time_s = 0; time_s < duration_s; time_s += 10) {
       sample_.time_ms += 10'000;
-      const ReachState state{.depth_m = depth_m};
+      const ReachState state{.depth_m = depth_m, .outflow_m3s = flow_m3s};
       const DriveInput input{reach_, sample_, state, plan_, 10, false};
       meter_.update(input, flow_m3s);
       window_.record_release(input, {.flow_m3s = flow_m3s, .is_metered = is_metered}, meter_);
@@ -27,6 +27,7 @@ class ExemptionWindowTest : public testing::Test {
 
   void skip(int duration_s) { sample_.time_ms += duration_s * int64_t{1000}; }
   float get_backed_flow_m3s() const { return window_.get_backed_flow_m3s(); }
+  void set_holding(float holding_m3s) { plan_.holding_m3s = holding_m3s; }
 
  private:
   static SiteConfig make_config(std::span<const ActuatorConfig> gates, const ControlTuning& tuning) {
@@ -39,7 +40,8 @@ class ExemptionWindowTest : public testing::Test {
   ControlTuning tuning_;
   SiteConfig config_ = make_config(gates_, tuning_);
   ReachConstants reach_{config_};
-  ReleasePlan plan_{.hold = &reach_.full, .allocation_m3s = kShareM3s, .inflow_m3s = 1};
+  ReleasePlan plan_{
+      .hold = &reach_.full, .allocation_m3s = kShareM3s, .holding_m3s = kShareM3s, .inflow_m3s = 1};
   Sample sample_;
   InflowMeter meter_;
   ExemptionWindow window_{config_, 1};
@@ -56,6 +58,15 @@ TEST_F(ExemptionWindowTest, P4TheInflowOfAFullReachIsBackedForTheLookBack) {
   record(kLookBackS - 60, kUnderBandM, 0.5F);
   EXPECT_GT(get_backed_flow_m3s(), 0.45F);
   record(60, kUnderBandM, 0.5F);
+  EXPECT_EQ(get_backed_flow_m3s(), kShareM3s);
+}
+
+// The rest of the holding goes to an overridden gate.
+TEST_F(ExemptionWindowTest, P4AReachIsAboutToFillOnlyByAnInflowAboveItsWholeHolding) {
+  record(600, kUnderBandM, 2);
+  EXPECT_GT(get_backed_flow_m3s(), 1.5F);
+  set_holding(2);
+  record(600, kUnderBandM, 2);
   EXPECT_EQ(get_backed_flow_m3s(), kShareM3s);
 }
 
@@ -100,7 +111,8 @@ TEST(ExemptionWindow, P4APumpRunAboveACrestIsNotBackedOnceTheOutletIsOverItsLimi
   ExemptionWindow window(config, 1);
   const auto record_run = [&](const HoldLevel& hold, float outlet_depth_m) {
     readings[0].downstream_depth_m = outlet_depth_m;
-    const ReleasePlan plan{.hold = &hold, .allocation_m3s = kShareM3s, .inflow_m3s = 1};
+    const ReleasePlan plan{
+        .hold = &hold, .allocation_m3s = kShareM3s, .holding_m3s = kShareM3s, .inflow_m3s = 1};
     for (int index = 0; index < 60; ++index) {
       sample.time_ms += kActionPeriod.count();
       const DriveInput input{reach, sample, state, plan, 10, false};

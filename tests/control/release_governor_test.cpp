@@ -13,7 +13,8 @@ TEST(ReleaseGovernor, P4ABriefSurgeUnderTheFullBandOffsetsNoExcess) {
   const std::array gates{make_gate()};
   const SiteConfig config = make_tank_config(gates);
   const ReachConstants reach(config);
-  const ReleasePlan plan{.hold = &reach.full, .allocation_m3s = kShareM3s, .inflow_m3s = 1};
+  const ReleasePlan plan{
+      .hold = &reach.full, .allocation_m3s = kShareM3s, .holding_m3s = kShareM3s, .inflow_m3s = 1};
   ReleaseGovernor governor(config, 1);
   Sample sample;
   const auto record_decisions = [&](int count, float depth_m) {
@@ -50,7 +51,8 @@ class FullReachGovernorTest : public testing::Test {
   std::array<ActuatorConfig, 1> gates_{make_gate()};
   SiteConfig config_ = make_tank_config(gates_);
   ReachConstants reach_{config_};
-  ReleasePlan plan_{.hold = &reach_.full, .allocation_m3s = kShareM3s, .inflow_m3s = 2};
+  ReleasePlan plan_{
+      .hold = &reach_.full, .allocation_m3s = kShareM3s, .holding_m3s = kShareM3s, .inflow_m3s = 2};
   Sample sample_;
   ReleaseGovernor governor_{config_, 1};
 };
@@ -94,7 +96,7 @@ void expect_open_gate_metered(float dry_depth_m, float dry_flow_m3s) {
   const std::array readings{ActuatorReading{.position = 1, .target = 1}};
   const Sample sample{.depth_m = 0.5F, .actuators = readings};
   const ReachState state{.depth_m = 0.5F, .outflow_m3s = gates[0].rating.compute_flow_m3s(1, 0.5F, 0)};
-  const ReleasePlan plan{.hold = &reach.full, .allocation_m3s = kShareM3s};
+  const ReleasePlan plan{.hold = &reach.full, .allocation_m3s = kShareM3s, .holding_m3s = kShareM3s};
   const DriveInput input{reach, sample, state, plan, 10, false};
   EXPECT_FLOAT_EQ(GateGroup(input, 1).get_present_flow_m3s(), state.outflow_m3s);
 }

@@ -10,6 +10,7 @@
 #include "core/controller/control/control_law.h"
 #include "core/controller/safety/guard.h"
 #include "core/controller/safety/sensor_monitor.h"
+#include "log/test_disk.h"
 #include "model/commissioning/link_ratings.h"
 #include "platform/support/random.h"
 
@@ -76,6 +77,8 @@ struct TankOptions {
   std::optional<float> spike_m;
   std::optional<float> dry_flow_m3s;  // Replaces that of make_tank_config.
   float offset_m = 0;                 // The gauge's constant error.
+  // If set, the level below the actuators is this far under the tank's, and its gauge errs by `-offset_m`.
+  std::optional<float> head_m;
 };
 
 class TestTank {
@@ -127,6 +130,14 @@ class TestTank {
     view.pressure = pressure;
   }
 
+  // As after a boot with an empty log.
+  void restore_state() {
+    ControllerStorage storage;
+    TestDisk disk;
+    law_.restore_state(EventLog(config_, storage.reset(), disk, 1),
+                       {.time_ms = time_ms_, .actuators = readings});
+  }
+
   const Publication& get_publication() const { return law_.get_publication(); }
 
  private:
@@ -146,7 +157,14 @@ class TestTank {
     return config;
   }
 
+  float get_downstream_depth_m(size_t index) const {
+    return options_.head_m ? depth_m - *options_.head_m - actuators_[index].rating.downstream_invert_m : 0;
+  }
+
   void take_sample(Totals& totals, int duration_s) {
+    for (size_t index = 0; options_.head_m && index < readings.size(); ++index) {
+      readings[index].downstream_depth_m = get_downstream_depth_m(index) - options_.offset_m;
+    }
     Sample sample{
         .time_ms = time_ms_,
         .depth_m = depth_m + options_.offset_m + 0.017F * static_cast<float>(random_.draw_between(-1, 1)),
@@ -213,7 +231,8 @@ class TestTank {
       std::erase_if(drive.wear_times_ms, [&](int64_t time_ms) { return time_ms <= time_ms_ - 3'600'000; });
       reading.starts_in_last_hour = drive.wear_times_ms.size();
       totals.max_wear_count = std::max<int>(totals.max_wear_count, reading.starts_in_last_hour);
-      outflow_m3s += actuators_[index].rating.compute_flow_m3s(position, depth_m, 0);
+      outflow_m3s +=
+          actuators_[index].rating.compute_flow_m3s(position, depth_m, get_downstream_depth_m(index));
     }
     return outflow_m3s;
   }

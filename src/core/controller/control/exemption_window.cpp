@@ -60,6 +60,7 @@ void ExemptionWindow::record_release(const DriveInput& input, const Release& rel
                   .volume_m3 = volume_m3,
                   .flow_m3s = release.is_pumping ? flow_m3s_ : (flow_m3s_ + previous_m3s) / 2,
                   .allocation_m3s = input.plan.allocation_m3s,
+                  .holding_m3s = input.plan.holding_m3s,
                   .gate_position = release.gate_position,
                   .is_metered = release.is_metered && !input.is_taking_over && !meter.has_level_step() &&
                                 std::fabs(input.state.depth_m - previous.depth_m) < kMaxStepM};
@@ -93,6 +94,7 @@ ExemptionWindow::Slot ExemptionWindow::summarize_minute() const {
     result.peak_depth_m = std::max(result.peak_depth_m, slot.peak_depth_m);
     result.flow_m3s += slot.flow_m3s / kSlotsPerMinute;
     result.allocation_m3s = std::max(result.allocation_m3s, slot.allocation_m3s);
+    result.holding_m3s = std::max(result.holding_m3s, slot.holding_m3s);
     result.gate_position = std::min(result.gate_position, slot.gate_position);
     result.is_metered &= slot.is_metered;
   }
@@ -127,7 +129,7 @@ void ExemptionWindow::add_slot(const DriveInput& input, const Slot& slot, float 
                             kMaxGaugeErrorM * state.area_m2;
   const bool is_filling =
       reach.full.depth_m == reach.limit.depth_m &&
-      max_free_m3 < kGainFraction * (exempt_m3s - flow_error_m3s - minute.allocation_m3s) * opening_delay_s_;
+      max_free_m3 < kGainFraction * (exempt_m3s - flow_error_m3s - minute.holding_m3s) * opening_delay_s_;
   // A run that began in the band stays exempt until a minute has no inflow, in whichever alignment.
   const bool is_pumping_down = is_pumping && minute.is_metered && exempt_m3s > 0 &&
                                (is_in_band || (was_pumping_down_ && !is_crest_exemption_blocked(input)));

@@ -55,6 +55,7 @@ class ExemptionWindow {
     float volume_m3 = 0;
     float flow_m3s = 0;  // The mean of the period.
     float allocation_m3s = 0;
+    float holding_m3s = 0;
     float gate_position = 0;
     bool is_metered = false;
   };

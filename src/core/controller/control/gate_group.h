@@ -4,7 +4,7 @@
 #include <algorithm>
 
 #include "core/controller/control/dry_range.h"
-#include "core/controller/control/release_plan.h"
+#include "core/controller/control/release_governor.h"
 
 namespace stormmesh {
 
@@ -45,6 +45,21 @@ class GateGroup {
   float compute_flow_m3s(float setting, float min_depth_m = 0) const {
     return sum_flows_m3s(std::max(input_.state.depth_m, min_depth_m),
                          [=](const ActuatorReading&) { return setting; });
+  }
+
+  // P4: the part of `allocation_m3s` that throttled gates keep for the flow that both gauges' errors can
+  // hide. It is 0 at a large head. To count it as flow would fill a site whose gauges are true, and at a wide
+  // weir it would take a small allocation whole; see journal/hidden-flow.md.
+  float compute_hidden_flow_m3s(float allocation_m3s) const {
+    if (fastest_.position == 1 || rating_.kind == RatingKind::kWeir) {
+      return 0;
+    }
+    const float worst_m3s = ReleaseGovernor::remove_tolerance(
+        sum_rated_flows_m3s(input_.reach, input_.sample, gates_, input_.state.depth_m + kMaxGaugeErrorM,
+                            input_.state.outlet_swing_m + kMaxGaugeErrorM,
+                            [](const ActuatorReading& gate) { return gate.position; }));
+    return worst_m3s > present_m3s_ ? (worst_m3s - present_m3s_) * std::min(1.0F, allocation_m3s / worst_m3s)
+                                    : 0;
   }
 
   // Near the dry-weather depth, the gauges' errors are many times the head loss of open gates, but the depth

@@ -45,6 +45,11 @@ float ReleaseGovernor::add_tolerance(float flow_m3s) {
   return flow_m3s + kFlowToleranceFraction * (kMeteringFraction * flow_m3s + kMeteringErrorM3s);
 }
 
+float ReleaseGovernor::remove_tolerance(float flow_m3s) {
+  constexpr float kFraction = 1 - kFlowToleranceFraction;
+  return (flow_m3s - kFraction * kMeteringErrorM3s) / (1 + kFraction * kMeteringFraction);
+}
+
 // Outside the full band, the reach stays full while its pumps run or its level rises.
 void ReleaseGovernor::detect_full_reach(const DriveInput& input, const Release& release) {
   const HoldLevel& hold = *input.plan.hold;

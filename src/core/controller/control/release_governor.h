@@ -17,6 +17,8 @@ class ReleaseGovernor {
 
   // Adds the part of P4's metering tolerance that the governor uses.
   static float add_tolerance(float flow_m3s);
+  // Removes the part that it leaves for the errors of its estimates.
+  static float remove_tolerance(float flow_m3s);
 
   // For a boot that does not know what an earlier one has spent. Returns the excess that it assumes.
   float spend_tolerance() { return excess_m3_ = burst_m3_; }

@@ -56,6 +56,7 @@ ReleasePlan plan_release(const ReachConstants& reach, const Sample& sample, cons
                  state.depth_m + noise_m / 2 + std::max(0.0F, surge_depth_m - state.depth_m));
   ReleasePlan plan{.hold = &hold,
                    .allocation_m3s = convert_to_m3s(view.allocation_mlps),
+                   .holding_m3s = convert_to_m3s(view.allocation_mlps),
                    .goal_m3s = compute_local_goal_m3s(config, state),
                    .inflow_m3s = state.inflow_m3s,
                    .free_volume_m3 = hold.volume_m3 - state.volume_m3,

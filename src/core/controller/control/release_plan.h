@@ -8,6 +8,7 @@ namespace stormmesh {
 struct ReleasePlan {
   const HoldLevel* hold = nullptr;
   float allocation_m3s = 0;  // Only a full reach justifies more.
+  float holding_m3s = 0;     // The site's, before any part of it is set aside.
   float goal_m3s = 0;        // What the pressure or the local rule asks for, within the allocation.
   float inflow_m3s = 0;
   float free_volume_m3 = 0;  // Up to the level that the site holds; negative above it.

@@ -1,0 +1,32 @@
+# P4 at a small head: the flow that two gauges can hide
+
+**Problem.** P4 is promised with each level gauge off by up to 5 cm. Across a drowned gate, two opposite errors hide 10 cm of head, which at a true head of 0.2 m is 41% of the flow; P4 tolerates 15%.
+At a movable weir, one error hides 20 L/s for each metre of width. [Counting the worst case as flow](slack-for-gauge-errors.md#light-rain-and-the-cost-of-the-worst-case) had done harm.
+No fault seed had shown either, so the evidence is a closed loop of one tank (`P4HoldsAtADrownedGate`, `P4HoldsAtAWeir`).
+
+**Idea.** Leave the estimate of the flow alone, and set the hidden flow aside from the allocation, only while the gates are throttled. An earlier deduction had applied to open gates too, and closed them in a cloudburst.
+
+## Options
+
+Spill and flooding are in m3, from one run each. "Storms" are 48 of 16 generated cities, where `passive` spills 656,096; another radio seed moves their sum by about 1,000.
+"8301" counts the radio seeds in which `standard/30/8301/small` shifts one overflowing pump run, of about 350 m3, from the storm into dry weather. Its total spill does not change.
+
+| option | storms | 8301 | what else |
+| --- | --: | --- | --- |
+| before | 475,960 | 0 of 36 awake; 0 of 24 at the defaults | |
+| the allocation times the read flow over the worst flow | 474,470 | 3 of 36 awake | 64 scaled real storms add 326 of flooding, for 337. A weir at its sill gets no allocation, so it cannot open |
+| the allocation less the hidden flow | 474,695 | 9 of 36 awake; 7 of 24 | a weir with a true gauge passes 67% of its share |
+| that, and the demand never under the goal plus the hidden flow | 476,368 with the ratio | 0 of 36 awake | a shower keeps 34% of its saving, for 70%; `old-town/60/940016` floods up to 33, for 16 |
+| that, and the hidden flow added to each point of the demand | 476,352 | 8 of 24 | |
+| the same, at weirs only | 474,328 | 4 of 24 | |
+| **the allocation less the hidden flow, except at weirs** | **474,691** | **0 of 24** | the shower's mean spill over 12 seeds is 1,431, for 1,489 |
+
+**Wrong guess.** That a site can simply demand what it must set aside. A floor under the demand is a flow that no pressure lowers, so the owner below raises its pressure for everybody.
+
+With every gauge 4.5 to 4.95 cm low, none of 144 storms in 48 cities broke P4, with or without any of this. At a weir the deduction thus gains nothing that a whole city shows, and it delays the draining.
+So a weir is still metered as read outside a storm, and stays in the known issues. Metering it by the fall of its pool across a move would need no absolute level.
+
+## A pinned shower
+
+`test_a_shower_with_a_heavy_spell_keeps_most_of_the_saving` required 70% in one run, and got 69.8% after this change. Over 12 radio seeds the old law keeps 41 to 75% with a median of 71%, and the new one 44 to 76% with a median of 73%.
+The test now requires the same 70% of the median of nine.
