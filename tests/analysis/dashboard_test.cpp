@@ -158,6 +158,29 @@ TEST_F(DashboardTest, AFrequentViewerDoesNotWaitForTheNextRead) {
   EXPECT_TRUE(has_background_read);
 }
 
+TEST_F(DashboardTest, AFrequentViewerDoesNotWaitForAReadThatOutlastsTheSnapshot) {
+  const std::thread::id viewer_id = std::this_thread::get_id();
+  std::atomic<bool> is_read_overdue = false;
+  source.observe_read = [&] {
+    std::this_thread::sleep_for(std::chrono::milliseconds(400));
+    if (std::this_thread::get_id() != viewer_id) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(700));
+      is_read_overdue = true;
+      std::this_thread::sleep_for(std::chrono::milliseconds(500));
+      is_read_overdue = false;
+    }
+  };
+  Dashboard dashboard(std::make_unique<TestSource>(source));
+  bool has_overtaken_read = false;
+  for (int request_count = 0; request_count < 500 && !has_overtaken_read; ++request_count) {
+    const bool was_read_overdue = is_read_overdue;
+    dashboard.handle_request({.method = "GET", .target = "/api/state"});
+    has_overtaken_read = was_read_overdue && is_read_overdue;
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
+  EXPECT_TRUE(has_overtaken_read);
+}
+
 TEST_F(DashboardTest, AnOrderDoesNotWaitForTheStore) {
   source.observe_store_access = [] { ADD_FAILURE() << "a frozen server would block this order"; };
   Dashboard dashboard(std::make_unique<TestSource>(source));

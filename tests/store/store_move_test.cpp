@@ -1,5 +1,6 @@
 // P2: a move to another store keeps all that a restore would.
 #include <gmock/gmock.h>
+#include <sqlite3.h>
 
 #include <fstream>
 
@@ -122,6 +123,32 @@ TEST_F(StoreMove, ItCopiesNoRowWhoseEndHasBeenZeroed) {
   EXPECT_EQ(count_records_after_move(), 5);
   Database database(new_path, StoreAccess::kReadOnly);
   EXPECT_EQ(query_integer(database, "SELECT count(*) FROM levels"), 2);
+}
+
+// SQLite would sleep for the busy timeout, in which no order is taken.
+TEST_F(StoreMove, AChangeOfTheCatalogueDoesNotWaitForAnOpenQuery) {
+  HistorianServer server(
+      settings, {},
+      [] { return HistorianOptions{.send_to_gateway = [](SiteIndex, std::span<const uint8_t>) {}}; },
+      [](const std::runtime_error& error) { ADD_FAILURE() << error.what(); });
+  server.open_store(1000);
+  HistorianReader reader(new_path);
+  reader.begin_snapshot();
+  reader.read_completeness();
+  static int sleep_count = 0;
+  sqlite3_vfs* vfs = sqlite3_vfs_find(nullptr);
+  const auto original_sleep = std::exchange(vfs->xSleep, [](sqlite3_vfs*, int duration_us) {
+    ++sleep_count;
+    return duration_us;
+  });
+  settings.catalogue[1].is_retired = true;
+  server.change_settings(2000, settings);
+  server.advance(2000);
+  EXPECT_EQ(sleep_count, 0);
+  EXPECT_TRUE(HistorianReader(new_path).read_catalogue()[1].is_retired);
+  server.close_store(3000);
+  EXPECT_GT(sleep_count, 0);
+  vfs->xSleep = original_sleep;
 }
 
 TEST_F(StoreMove, AnIncompleteMoveRaisesAnAlarmUntilItCompletes) {

@@ -59,6 +59,7 @@ DeploymentHistory::DeploymentHistory(const StoreLocation& location, const Calend
       static_cast<double>(now_ms_ - heartbeat_ms) <= kMaxRealHeartbeatAgeMs * calendar.clock_speed;
   period_ = {period.from_ms == INT64_MIN ? first_ms_ : period.from_ms, std::min(period.to_ms, now_ms_)};
   record_period_ = {period.from_ms, period.to_ms < now_ms_ ? period.to_ms : INT64_MAX};
+  rain_reader_ = std::make_unique<RainReader>(reader_.get_database(), period_);
   if (period_.from_ms >= now_ms_ || period_.to_ms <= first_ms_) {
     const auto get_time = [&](int64_t time_ms) {
       return fmt::gmtime(calendar.start_unix_s + time_ms / 1000);

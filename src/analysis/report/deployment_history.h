@@ -1,6 +1,7 @@
 // One period of a deployment's history, from one commit of its store. It reads little outside that period.
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "analysis/report/recorded_rain.h"
@@ -25,9 +26,7 @@ class DeploymentHistory {
   const Catalogue& get_catalogue() const { return catalogue_; }
   const HistorianReader& get_reader() const { return reader_; }
 
-  std::vector<GaugeRain> read_rain(TimeRange period) const {
-    return read_recorded_rain(reader_.get_database(), period);
-  }
+  std::vector<GaugeRain> read_rain(TimeRange period) const { return rain_reader_->read_rain(period); }
   // Of each river outfall, by name. They are clipped to the period, and their times count from its start.
   std::vector<OutfallSpills> read_spills() const;
 
@@ -41,6 +40,7 @@ class DeploymentHistory {
   bool is_historian_running_ = false;
   TimeRange period_;
   TimeRange record_period_;
+  std::unique_ptr<RainReader> rain_reader_;
 };
 
 }  // namespace stormmesh

@@ -61,12 +61,29 @@ RainTotal GaugeRain::sum_rain(TimeRange period) const {
   return total;
 }
 
-std::vector<GaugeRain> read_recorded_rain(Database& database, TimeRange period) {
+void RainReader::scan_records(TimeRange range, const RecordVisitor& visit) {
+  if (range.from_ms < cached_range_.from_ms || range.to_ms > cached_range_.to_ms) {
+    const TimeRange searched{std::min(range.from_ms, usual_period_.from_ms - kDayLengthMs),
+                             std::max(range.to_ms, usual_period_.to_ms + kDayLengthMs)};
+    std::vector<StoredRecord> records;
+    database_.scan_records({.kind = RecordKind::kRain, .period = searched},
+                           [&](const StoredRecord& stored) { records.push_back(stored); });
+    cached_range_ = searched;
+    cached_records_ = std::move(records);
+  }
+  for (const StoredRecord& stored : cached_records_) {
+    if (range.contains(stored.record.time_ms)) {
+      visit(stored);
+    }
+  }
+}
+
+std::vector<GaugeRain> RainReader::read_rain(TimeRange period) {
   const TimeRange context{period.from_ms - kDayLengthMs, period.to_ms + kDayLengthMs};
   std::vector<GaugeRain> gauges;
   std::optional<Record> previous;
   int64_t last_reading_ms = INT64_MIN;
-  database.scan_records({.kind = RecordKind::kRain, .period = context}, [&](const StoredRecord& stored) {
+  scan_records(context, [&](const StoredRecord& stored) {
     if (gauges.empty() || gauges.back().site != stored.site) {
       gauges.push_back({stored.site});
       previous.reset();

@@ -35,9 +35,24 @@ struct GaugeRain {
   RainTotal sum_rain(TimeRange period) const;
 };
 
-// By site, for each gauge with a record in or near `period`, whose ends must be finite. The intervals cover
-// it exactly.
-std::vector<GaugeRain> read_recorded_rain(Database& database, TimeRange period);
+// A search for rain records passes all those of the period, so this keeps what it has found.
+class RainReader {
+ public:
+  // Each search covers `usual_period` too.
+  RainReader(Database& database, TimeRange usual_period) : database_(database), usual_period_(usual_period) {}
+
+  // By site, for each gauge with a record in or near `period`, whose ends must be finite. The intervals cover
+  // it exactly.
+  std::vector<GaugeRain> read_rain(TimeRange period);
+
+ private:
+  void scan_records(TimeRange range, const RecordVisitor& visit);
+
+  Database& database_;
+  TimeRange usual_period_;
+  TimeRange cached_range_{0, 0};
+  std::vector<StoredRecord> cached_records_;
+};
 
 // Adds each of `mapped_sites` that has logged rain before `period` and is not in `gauges`, as unknown
 // throughout it.

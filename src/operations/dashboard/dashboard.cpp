@@ -15,6 +15,8 @@ namespace {
 
 // However many viewers there are, they share each read of the database for up to this long.
 constexpr std::chrono::milliseconds kSnapshotLifetime{1000};
+// While a read that began before its expiry is slow, a snapshot serves for this much longer.
+constexpr std::chrono::seconds kMaxRefreshDelay{3};
 // The next read starts this many times the duration of the last one before the expiry.
 constexpr int kRefreshLeadFactor = 3;
 constexpr std::chrono::seconds kSiteHistoryLifetime{2};
@@ -71,21 +73,21 @@ HttpResponse Dashboard::handle_request(const HttpRequest& request, const Login& 
   if (request.method == "POST" && (path == kOrdersPath || path == kAlarmsPath)) {
     return handle_post(path, request.body, login);
   }
-  return request.method == "GET" ? handle_get(path) : make_text_response(405, "method not allowed");
+  return request.method == "GET" ? handle_get(path, login) : make_text_response(405, "method not allowed");
 }
 
-HttpResponse Dashboard::handle_get(std::string_view path) {
+HttpResponse Dashboard::handle_get(std::string_view path, const Login& login) {
   if (path == "/") {
     return {200, "text/html; charset=utf-8", obtain_page().html};
   }
   if (path == "/api/state") {
-    return {200, kJsonType, obtain_snapshot().state_json};
+    return {200, kJsonType, obtain_snapshot(login).state_json};
   }
   if (path == "/metrics") {
-    return {200, "text/plain; version=0.0.4; charset=utf-8", obtain_snapshot().metrics};
+    return {200, "text/plain; version=0.0.4; charset=utf-8", obtain_snapshot(login).metrics};
   }
   if (path.starts_with(kEventsPath)) {
-    return obtain_site_history(path.substr(kEventsPath.size()));
+    return obtain_site_history(path.substr(kEventsPath.size()), login);
   }
   return make_text_response(404, "not found");
 }
@@ -97,10 +99,9 @@ HttpResponse Dashboard::handle_post(std::string_view path, const std::string& bo
   }
   try {
     const PageJson receipt = path == kOrdersPath ? submit_order(body, login)
-                                                 : submit_alarm_actions(body, login, obtain_snapshot());
+                                                 : submit_alarm_actions(body, login, obtain_snapshot(login));
     const std::lock_guard lock(snapshot_mutex_);
-    last_change_time_ = Clock::now();
-    snapshot_.expiry = {};
+    change_times_[login.name] = Clock::now();
     return make_json_response(format_json(receipt));
   } catch (const PermissionError& error) {
     return make_text_response(403, error.what());
@@ -109,25 +110,27 @@ HttpResponse Dashboard::handle_post(std::string_view path, const std::string& bo
   }
 }
 
-Dashboard::Snapshot Dashboard::obtain_snapshot() {
-  if (std::optional<Snapshot> snapshot = find_unexpired_snapshot()) {
+Dashboard::Snapshot Dashboard::obtain_snapshot(const Login& login) {
+  if (std::optional<Snapshot> snapshot = find_usable_snapshot(login)) {
     return *snapshot;
   }
   const std::lock_guard lock(reader_mutex_);
-  const std::optional<Snapshot> snapshot = find_unexpired_snapshot();
+  const std::optional<Snapshot> snapshot = find_usable_snapshot(login);
   return snapshot ? *snapshot : refresh_snapshot();
 }
 
 // A request shortly before the expiry starts the next read, so that frequent viewers never wait for one.
-std::optional<Dashboard::Snapshot> Dashboard::find_unexpired_snapshot() {
+std::optional<Dashboard::Snapshot> Dashboard::find_usable_snapshot(const Login& login) {
   const std::lock_guard lock(snapshot_mutex_);
   const Clock::time_point now = Clock::now();
-  if (now >= snapshot_.expiry) {
+  const bool is_refreshing =
+      early_refresh_.valid() && early_refresh_.wait_for(Clock::duration::zero()) != std::future_status::ready;
+  const auto change = change_times_.find(login.name);
+  if (now >= snapshot_.expiry + (is_refreshing ? kMaxRefreshDelay : std::chrono::seconds(0)) ||
+      (change != change_times_.end() && snapshot_.start_time <= change->second)) {
     return std::nullopt;
   }
-  if (now >= snapshot_.refresh_time &&
-      (!early_refresh_.valid() ||
-       early_refresh_.wait_for(Clock::duration::zero()) == std::future_status::ready)) {
+  if (now >= snapshot_.refresh_time && !is_refreshing) {
     early_refresh_ = std::async(std::launch::async, [this] {
       const std::lock_guard reader_lock(reader_mutex_);
       refresh_snapshot();
@@ -141,7 +144,8 @@ Dashboard::Snapshot Dashboard::refresh_snapshot() {
   const LiveState state = state_reader_.read_state();
   PageJson description = describe_live_state(state, city_);
   description["network_id"] = obtain_page().network_id;
-  Snapshot snapshot{.phase = state.phase,
+  Snapshot snapshot{.start_time = start,
+                    .phase = state.phase,
                     .time_ms = state.time_ms,
                     .state_json = share_text(format_json(description)),
                     .metrics = share_text(format_metrics(state, city_))};
@@ -149,19 +153,16 @@ Dashboard::Snapshot Dashboard::refresh_snapshot() {
   snapshot.expiry = end + kSnapshotLifetime;
   snapshot.refresh_time = snapshot.expiry - kRefreshLeadFactor * (end - start);
   const std::lock_guard lock(snapshot_mutex_);
-  if (start <= last_change_time_) {
-    snapshot.expiry = {};  // The read may lack that change.
-  }
   return snapshot_ = snapshot;
 }
 
-HttpResponse Dashboard::obtain_site_history(std::string_view site_text) {
+HttpResponse Dashboard::obtain_site_history(std::string_view site_text, const Login& login) {
   SiteIndex site = kNoSite;
   const char* end = site_text.data() + site_text.size();
   if (std::from_chars(site_text.data(), end, site).ptr != end || site >= site_histories_.size()) {
     return make_text_response(404, "no such site index");
   }
-  const int64_t time_ms = obtain_snapshot().time_ms;
+  const int64_t time_ms = obtain_snapshot(login).time_ms;
   const std::lock_guard lock(histories_mutex_);
   if (Clock::now() >= site_histories_[site].expiry) {
     PageJson history;

@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <future>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -26,6 +27,7 @@ class Dashboard {
   using Text = std::shared_ptr<const std::string>;
 
   struct Snapshot {
+    Clock::time_point start_time;  // Of its read.
     Clock::time_point expiry;
     Clock::time_point refresh_time;
     RunPhase phase = RunPhase::kWaiting;
@@ -46,14 +48,14 @@ class Dashboard {
     Text json;
   };
 
-  HttpResponse handle_get(std::string_view path);
+  HttpResponse handle_get(std::string_view path, const Login& login);
   HttpResponse handle_post(std::string_view path, const std::string& body, const Login& login);
-  Snapshot obtain_snapshot();
-  std::optional<Snapshot> find_unexpired_snapshot();
+  Snapshot obtain_snapshot(const Login& login);
+  std::optional<Snapshot> find_usable_snapshot(const Login& login);
   // With `reader_mutex_` held.
   Snapshot refresh_snapshot();
   Page obtain_page();
-  HttpResponse obtain_site_history(std::string_view site_text);
+  HttpResponse obtain_site_history(std::string_view site_text, const Login& login);
   PageJson submit_order(const std::string& body, const Login& login) const;
   PageJson submit_alarm_actions(const std::string& body, const Login& login, const Snapshot& snapshot) const;
 
@@ -63,8 +65,9 @@ class Dashboard {
   Page page_;
   std::mutex snapshot_mutex_;  // Guards the next two and `early_refresh_`.
   Snapshot snapshot_;
-  Clock::time_point last_change_time_;  // When the last order or alarm action was answered.
-  std::mutex reader_mutex_;             // Guards the next one, and is locked before `snapshot_mutex_`.
+  // By the name of a login: when its last order or alarm action was answered. It sees no earlier snapshot.
+  std::map<std::string, Clock::time_point> change_times_;
+  std::mutex reader_mutex_;  // Guards the next one, and is locked before `snapshot_mutex_`.
   LiveStateReader state_reader_;
   std::mutex histories_mutex_;  // Guards the next two.
   StoreReader history_reader_;

@@ -99,7 +99,8 @@ class TlsContextLoader {
 // viewer or a lockout.
 struct HandlerPools {
   const HttpHandler& handler;
-  asio::thread_pool readers{2};
+  // A few may wait for the store, while the others answer from a snapshot.
+  asio::thread_pool readers{16};
   std::list<std::future<void>> writers;  // Only the I/O thread changes the list.
 };
 

@@ -52,24 +52,30 @@ bool is_historian_on_other_store(const HistorianConfig& config, Database& store)
 }  // namespace
 
 StoreLocation load_checked_store_location(const Deployment& deployment) {
-  const size_t index = StoreSelector(deployment).select_historian_index();
+  // A large city's file takes long to parse, so each is loaded once.
+  std::map<size_t, HistorianConfig> configs;
+  for (const size_t index : deployment.list_historian_indices()) {
+    configs.emplace(index, deployment.load_historian(index));
+  }
+  const auto get_location = [&](const HistorianConfig& config) {
+    return parse_store_location(config.store, deployment.get_directory());
+  };
+  const size_t index = configs.size() > 1 ? StoreSelector(deployment).select_historian_index() : 0;
   if (const std::filesystem::path path = get_pending_path(deployment.get_historian_path(index));
-      exists(path) && load_config<HistorianConfig>(path).store != deployment.load_historian(index).store) {
+      exists(path) && load_config<HistorianConfig>(path).store != configs.at(index).store) {
     throw InputError(fmt::format(
         "{}: the historian may have moved to another store; repeat `stormmesh apply` to finish the change",
         path.string()));
   }
-  StoreLocation location = deployment.load_store_location(index);
+  StoreLocation location = get_location(configs.at(index));
   Database store = open_input_store(location, StoreAccess::kReadOnly);
   check_deployment_id(store, deployment.get_record().deployment_id);
   // Several machines may have a store at this path, and any one of their historians may be this machine's.
-  const auto is_excluded = [&](size_t other_index) {
-    return deployment.load_store_location(other_index) != location ||
-           is_historian_on_other_store(deployment.load_historian(other_index), store);
+  const auto is_excluded = [&](const auto& entry) {
+    return get_location(entry.second) != location || is_historian_on_other_store(entry.second, store);
   };
   if (std::holds_alternative<std::filesystem::path>(location) &&
-      !store.get_connection().is_temporary_copy() &&
-      std::ranges::all_of(deployment.list_historian_indices(), is_excluded)) {
+      !store.get_connection().is_temporary_copy() && std::ranges::all_of(configs, is_excluded)) {
     throw InputError(fmt::format(
         "{}: the running historian commits to another file; set `store` in field.toml to that file's "
         "absolute path, run `stormmesh apply`, and run this command on the historian's machine",

@@ -68,6 +68,14 @@ class Historian::Implementation {
     return archive_;
   }
 
+  // Unlike await_archive, it does not throw the writer's failure.
+  void expect_reopening() {
+    if (writer_.valid()) {
+      writer_.wait();
+    }
+    archive_.get_database().get_connection().expect_reopening();
+  }
+
   AnnouncedEpochs& await_announced_epochs() {
     await_archive();
     return announced_epochs_;
@@ -639,6 +647,8 @@ std::vector<SiteIndex> Historian::list_incomplete_sites() const {
 }
 
 bool Historian::is_complete() const { return list_incomplete_sites().empty(); }
+
+void Historian::expect_reopening() { implementation_->expect_reopening(); }
 
 void Historian::save_copy(const std::filesystem::path& path) const {
   save_snapshot(implementation_->await_archive().get_database(), path);

@@ -131,6 +131,9 @@ class Historian {
   // See Replicator.
   bool has_complete_replicas() const;
 
+  // Call just before the destruction if the store will be opened again. That then waits for no reader.
+  void expect_reopening();
+
   // Writes the committed state to a new SQLite file, which it does not verify.
   void save_copy(const std::filesystem::path& path) const;
 

@@ -77,7 +77,8 @@ std::optional<int64_t> CheckedRow::read_checksum() const {
 }
 
 bool CheckedRow::is_damaged() const {
-  return read_checksum() != kNoChecksum && read_checksum() != compute_checksum();
+  const std::optional<int64_t> checksum = read_checksum();
+  return checksum != kNoChecksum && checksum != compute_checksum();
 }
 
 std::string format_row_query(const CheckedTable& table, std::string_view clauses) {

@@ -29,7 +29,7 @@ OrderQueue::OrderQueue(Database& database, const Catalogue& catalogue, const His
     : database_(database),
       catalogue_(catalogue),
       options_(options),
-      actuators_(read_actuator_orders(database)) {
+      actuators_(read_repaired_orders(database)) {
   Transaction transaction(database_);
   resume_overrides();
   for (auto& [actuator, entry] : actuators_) {

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "platform/support/random.h"
@@ -30,7 +32,6 @@ OrderSet convert_row_ids(OrderSet held, uint8_t actuator_index) {
 }
 
 std::map<ActuatorId, OrderOutcomes> read_outcomes(Database& database, const std::string& condition) {
-  verify_table(database, "order_outcomes", condition);
   std::map<ActuatorId, OrderOutcomes> outcomes;
   for (Statement query(database, "SELECT * FROM order_outcomes WHERE " + condition); query.step();) {
     const ActuatorId actuator{query.get<SiteIndex>(1), query.get<uint8_t>(2)};
@@ -44,13 +45,8 @@ std::map<ActuatorId, OrderOutcomes> read_outcomes(Database& database, const std:
 
 std::vector<StoredOrder> read_order_rows(Database& database, const std::string& condition,
                                          std::map<ActuatorId, OrderOutcomes>& outcomes) {
-  verify_table(database, "orders", condition);
   std::vector<StoredOrder> orders;
-  for (Statement query(
-           database,
-           fmt::format("SELECT * FROM orders WHERE {} ORDER BY submitted_ms, sequence, order_id, site_id",
-                       condition));
-       query.step();) {
+  for (Statement query(database, "SELECT * FROM orders WHERE " + condition); query.step();) {
     orders.push_back({convert_row_id(query.get<uint32_t>(0), query.get<uint8_t>(2)), query.get<SiteIndex>(1),
                       query.get<uint8_t>(2), query.get<OrderAction>(3), query.get_float(4), query.get(5),
                       query.get_text(6), query.get(7), query.get<OrderState>(8), query.get_optional(9),
@@ -61,7 +57,39 @@ std::vector<StoredOrder> read_order_rows(Database& database, const std::string& 
     order.target_id = order.target_id != order.id ? order.target_id : 0;  // See make_stored_order.
     outcomes[get_actuator(order)].annotate_order(order);
   }
+  std::ranges::sort(orders, {}, [](const StoredOrder& order) {
+    return std::tuple(order.submitted_ms, order.sequence, convert_row_id(order.id, order.actuator_index),
+                      order.site);
+  });
   return orders;
+}
+
+void verify_order_rows(Database& database, const std::string& condition) {
+  verify_table(database, "order_outcomes", condition);
+  verify_table(database, "orders", condition);
+}
+
+std::map<ActuatorId, ActuatorOrders> read_verified_orders(Database& database, const std::string& condition) {
+  std::map<ActuatorId, ActuatorOrders> actuators;
+  for (Statement query(database, "SELECT * FROM order_reports"); query.step();) {
+    const ActuatorId actuator{query.get<SiteIndex>(0), query.get<uint8_t>(1)};
+    const OrderSet held{
+        query.get<uint32_t>(5),
+        {query.get<uint32_t>(6), query.get<uint32_t>(8), query.get<uint32_t>(9), query.get<uint32_t>(10)},
+        query.get<bool>(7)};
+    actuators[actuator].report = {{query.get<uint32_t>(2), query.get<uint32_t>(3)},
+                                  query.get(4),
+                                  convert_row_ids(held, actuator.index)};
+  }
+  std::map<ActuatorId, OrderOutcomes> outcomes = read_outcomes(database, condition);
+  for (StoredOrder& order : read_order_rows(database, condition, outcomes)) {
+    ActuatorOrders& entry = actuators[get_actuator(order)];
+    entry.add_order(std::move(order));
+  }
+  for (auto& [actuator, actuator_outcomes] : outcomes) {
+    actuators[actuator].outcomes = std::move(actuator_outcomes);
+  }
+  return actuators;
 }
 
 }  // namespace
@@ -97,32 +125,19 @@ void write_order_outcome(Database& database, ActuatorId actuator, const LoggedOu
 }
 
 std::vector<StoredOrder> read_stored_orders(Database& database, const std::string& condition) {
+  verify_order_rows(database, condition);
   std::map<ActuatorId, OrderOutcomes> outcomes = read_outcomes(database, condition);
   return read_order_rows(database, condition, outcomes);
 }
 
 std::map<ActuatorId, ActuatorOrders> read_actuator_orders(Database& database, const std::string& condition) {
   verify_table(database, "order_reports");
-  std::map<ActuatorId, ActuatorOrders> actuators;
-  for (Statement query(database, "SELECT * FROM order_reports"); query.step();) {
-    const ActuatorId actuator{query.get<SiteIndex>(0), query.get<uint8_t>(1)};
-    const OrderSet held{
-        query.get<uint32_t>(5),
-        {query.get<uint32_t>(6), query.get<uint32_t>(8), query.get<uint32_t>(9), query.get<uint32_t>(10)},
-        query.get<bool>(7)};
-    actuators[actuator].report = {{query.get<uint32_t>(2), query.get<uint32_t>(3)},
-                                  query.get(4),
-                                  convert_row_ids(held, actuator.index)};
-  }
-  std::map<ActuatorId, OrderOutcomes> outcomes = read_outcomes(database, condition);
-  for (StoredOrder& order : read_order_rows(database, condition, outcomes)) {
-    ActuatorOrders& entry = actuators[get_actuator(order)];
-    entry.add_order(std::move(order));
-  }
-  for (auto& [actuator, actuator_outcomes] : outcomes) {
-    actuators[actuator].outcomes = std::move(actuator_outcomes);
-  }
-  return actuators;
+  verify_order_rows(database, condition);
+  return read_verified_orders(database, condition);
+}
+
+std::map<ActuatorId, ActuatorOrders> read_repaired_orders(Database& database) {
+  return read_verified_orders(database, "TRUE");
 }
 
 int64_t read_heartbeat_ms(Database& database) {

@@ -22,6 +22,8 @@ std::vector<StoredOrder> read_stored_orders(Database& database, const std::strin
 // Of the actuators that have an order or a report.
 std::map<ActuatorId, ActuatorOrders> read_actuator_orders(Database& database,
                                                           const std::string& condition = "TRUE");
+// All of them, without a second check: prepare_database has just verified their rows.
+std::map<ActuatorId, ActuatorOrders> read_repaired_orders(Database& database);
 // The time of the last commit, on the clock of the boot that made it.
 int64_t read_heartbeat_ms(Database& database);
 

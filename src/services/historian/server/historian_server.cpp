@@ -105,7 +105,15 @@ void HistorianServer::suspend_store(int64_t now_ms) {
     resumed_heartbeat_ms_ =
         historian.needs_restart() ? std::nullopt : std::optional(historian.get_heartbeat_ms());
   });
-  close_store(now_ms);
+  discard_historian();
+  last_advance_ms_ = -1;
+}
+
+void HistorianServer::discard_historian() {
+  if (historian_) {
+    historian_->expect_reopening();
+    historian_.reset();
+  }
 }
 
 void HistorianServer::step_clock(int64_t old_ms, int64_t new_ms) {
@@ -139,7 +147,8 @@ void HistorianServer::advance(int64_t now_ms) {
     probe_previous_stores(now_ms);
   }
   if (historian_ && (historian_->needs_restart() || has_reported_damage_)) {
-    close_store(now_ms);
+    use_store([&](Historian& historian) { historian.commit(now_ms); });
+    discard_historian();
   }
   open_store(now_ms);
   const int64_t previous_ms = std::exchange(last_advance_ms_, now_ms);

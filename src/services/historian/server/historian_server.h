@@ -76,7 +76,7 @@ class HistorianServer {
         action(*historian_);
       }
     } catch (const std::runtime_error& error) {
-      historian_.reset();
+      discard_historian();
       handle_failure_(error);
     }
   }
@@ -88,6 +88,8 @@ class HistorianServer {
   void schedule_retry(int64_t now_ms);
   void probe_previous_stores(int64_t now_ms);
   void suspend_store(int64_t now_ms);
+  // advance() opens the store again.
+  void discard_historian();
   std::vector<uint8_t> answer_alarm_submission(std::span<const uint8_t> payload, Historian& historian);
   std::vector<uint8_t> answer_backup_report(int64_t now_ms, std::span<const uint8_t> payload,
                                             Historian& historian);

@@ -491,13 +491,15 @@ void SqliteCursor::bind(std::span<const SqlValue> values) {
 }
 
 SqlValue SqliteCursor::get_value(int column) const {
-  switch (sqlite3_column_type(get_handle(), column)) {
+  // No connection is shared between threads, so the value needs no protection.
+  sqlite3_value* value = sqlite3_column_value(get_handle(), column);
+  switch (sqlite3_value_type(value)) {
     case SQLITE_NULL:
       return {};
     case SQLITE_INTEGER:
-      return get_integer(column);
+      return int64_t{sqlite3_value_int64(value)};
     case SQLITE_FLOAT:
-      return get_real(column);
+      return sqlite3_value_double(value);
     default:
       return view_as_text(get_bytes(column));
   }

@@ -36,6 +36,7 @@ class SqliteConnection final : public Connection {
   bool has_failed_read() const override { return has_failed_read_; }
   bool is_temporary_copy() const override;
   void discard_cached_pages() override { sqlite3_db_release_memory(get_handle()); }
+  void expect_reopening() override { sqlite3_busy_timeout(get_handle(), 0); }
   void create_schema() override;
   std::unique_ptr<RecordTable> open_records() override;
 

@@ -32,6 +32,12 @@ WHERE site_id = ?1 AND (epoch, first_sequence) >= (?2, coalesce(
   (SELECT max(first_sequence) FROM runs WHERE site_id = ?1 AND epoch = ?2 AND first_sequence <= ?3), 0))
 ORDER BY epoch, first_sequence LIMIT ?4)sql";
 
+// The parameters are a site and a key. The argument is the column by which the newest run is first.
+constexpr const char* kFindRun = R"sql(
+SELECT first_row_id + ?3 - first_sequence, first_sequence + row_count - ?3, (SELECT max(row_id) FROM record_rows)
+FROM runs WHERE site_id = ?1 AND epoch = ?2 AND first_sequence <= ?3 AND ?3 < first_sequence + row_count
+ORDER BY {} DESC LIMIT 1)sql";
+
 class SqliteRecords final : public RecordTable {
  public:
   explicit SqliteRecords(SqliteConnection& connection) : connection_(connection), writer_(connection) {}
@@ -154,13 +160,15 @@ class SqliteRecords final : public RecordTable {
   // From the row of `key` to the end of its run, or no rows. Without the index, it searches back from the
   // newest run, which is quick for the few recent keys that a run without faults asks for.
   RecordRun find_rows(SiteIndex site, RecordKey key) {
-    Statement query(connection_,
-                    fmt::format("SELECT first_row_id + ?3 - first_sequence, first_sequence + row_count - ?3, "
-                                "(SELECT max(row_id) FROM record_rows) "
-                                "FROM runs WHERE site_id = ?1 AND epoch = ?2 AND first_sequence <= ?3 AND ?3 "
-                                "< first_sequence + row_count "
-                                "ORDER BY {} DESC LIMIT 1",
-                                connection_.has_key_index() ? "first_sequence" : "first_row_id"));
+    const bool has_index = connection_.has_key_index();
+    auto entry = find_run_.find(has_index);
+    if (entry == find_run_.end()) {
+      entry = find_run_
+                  .try_emplace(has_index, connection_,
+                               fmt::format(kFindRun, has_index ? "first_sequence" : "first_row_id"))
+                  .first;
+    }
+    Statement& query = entry->second;
     if (!query.bind(site, key.epoch, key.sequence).step()) {
       return {};
     }
@@ -179,6 +187,7 @@ class SqliteRecords final : public RecordTable {
   Statement select_rows_{connection_, kSelectRun};
   Statement select_after_{connection_, kSelectRowsAfter};
   std::map<RecordKindBits, Statement> select_newest_;
+  std::map<bool, Statement> find_run_;  // By has_key_index.
   int64_t scanned_row_count_ = 0;
   bool has_period_cache_ = false;
 };

@@ -118,6 +118,8 @@ class Connection {
   virtual bool has_failed_read() const { return false; }
   // Whether a reader has a copy open, which no commit to the store changes.
   virtual bool is_temporary_copy() const { return false; }
+  // The store will be opened again at once, so closing it need not wait for readers.
+  virtual void expect_reopening() {}
   // So that the next queries read the disk.
   virtual void discard_cached_pages() {}
 
