@@ -9,7 +9,9 @@ import argparse
 import contextlib
 import csv
 import http.client
+import os
 import re
+import resource
 import sqlite3
 import subprocess
 import threading
@@ -32,6 +34,15 @@ def measure_seconds(action: Callable[[], object]) -> float:
     start_s = time.monotonic()
     action()
     return time.monotonic() - start_s
+
+
+def read_cpu_s(process: "subprocess.Popen[bytes]") -> float:
+    user_ticks, kernel_ticks = Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()[11:13]
+    return (int(user_ticks) + int(kernel_ticks)) / os.sysconf("SC_CLK_TCK")
+
+
+def print_result(text: str, cpu_s: float) -> None:
+    print(f"{text}; CPU {cpu_s:.2f} s; load average {os.getloadavg()[0]:.0f}", flush=True)
 
 
 def wait_until(predicate: Callable[[], object], timeout_s: float = 600) -> None:
@@ -118,7 +129,7 @@ class Benchmark(contextlib.ExitStack):
         heartbeat_ms = self.read_heartbeat_ms()
         process = self.start_program("stormmesh-historian", "--config", self.directory / "historian.toml")
         start_s = measure_seconds(lambda: wait_until(lambda: self.read_heartbeat_ms() != heartbeat_ms))
-        print(f"start, to the first commit: {start_s:.2f} s", flush=True)
+        print_result(f"start, to the first commit: {start_s:.2f} s", read_cpu_s(process))
         return process
 
     def start_sites(self) -> None:
@@ -146,15 +157,17 @@ class Benchmark(contextlib.ExitStack):
                 time.sleep(1)
             return latencies_s
 
-        self.start_program("stormmesh", "watch", self.directory, "--bind", self.arguments.host, "--port",
-                           WATCH_PORT)
+        watch = self.start_program("stormmesh", "watch", self.directory, "--bind", self.arguments.host,
+                                   "--port", WATCH_PORT)
         wait_until(lambda: self.fetch_path("/api/state"))
+        start_cpu_s = read_cpu_s(watch)
         with ThreadPoolExecutor(VIEWER_COUNT) as executor:
             latencies_s = sorted(sum(executor.map(poll_state, range(VIEWER_COUNT)), []))
         median_ms, p99_ms, max_ms = (1000 * latencies_s[int(fraction * (len(latencies_s) - 1))]
                                      for fraction in (0.5, 0.99, 1))
-        print(f"/api/state, {VIEWER_COUNT} viewers: {len(self.fetch_path('/api/state'))} bytes; "
-              f"median {median_ms:.0f} ms, p99 {p99_ms:.0f} ms, worst {max_ms:.0f} ms")
+        print_result(f"/api/state, {VIEWER_COUNT} viewers: {len(self.fetch_path('/api/state'))} bytes; "
+                     f"median {median_ms:.0f} ms, p99 {p99_ms:.0f} ms, worst {max_ms:.0f} ms",
+                     read_cpu_s(watch) - start_cpu_s)
         events_s = max(measure_seconds(lambda: self.fetch_path(f"/api/events/{site}"))
                        for site in range(0, len(self.sites), 24))
         print(f"/api/events, worst of 100 sites: {1000 * events_s:.0f} ms", flush=True)
@@ -164,8 +177,10 @@ class Benchmark(contextlib.ExitStack):
             month = f"{datetime.now(timezone.utc) - timedelta(age_days):%Y-%m}"
             for command in ("report", "export"):
                 arguments = [command, self.directory, "--month", month]
+                start_cpu_s = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
                 elapsed_s = measure_seconds(lambda: self.run_program(*arguments))
-                print(f"{command} of {month}: {elapsed_s:.1f} s", flush=True)
+                print_result(f"{command} of {month}: {elapsed_s:.1f} s",
+                             sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - start_cpu_s)
 
     def damage_early_record(self) -> None:
         """Damages an early record of the first river site, which has the longest replay, and reports it."""
@@ -192,12 +207,18 @@ class Benchmark(contextlib.ExitStack):
             historian = self.start_historian()
             historian.terminate()
             historian.wait()
-        self.start_historian()
+        historian = self.start_historian()
         self.start_sites()
-        print(f"longest pause with viewers: {self.measure_pause_s(self.measure_dashboard):.2f} s")
-        print(f"longest pause in `revoke`: {self.measure_pause_s(self.revoke_sensor):.2f} s")
+
+        def print_pause(name: str, action: Callable[[], object]) -> None:
+            start_cpu_s = read_cpu_s(historian)
+            pause_s = self.measure_pause_s(action)
+            print_result(f"longest pause {name}: {pause_s:.2f} s", read_cpu_s(historian) - start_cpu_s)
+
+        print_pause("with viewers", self.measure_dashboard)
+        print_pause("in `revoke`", self.revoke_sensor)
         self.damage_early_record()
-        print(f"longest pause in `revoke` with a repair: {self.measure_pause_s(self.revoke_sensor):.2f} s")
+        print_pause("in `revoke` with a repair", self.revoke_sensor)
         self.close()
         self.measure_reports()
 

@@ -69,10 +69,12 @@ std::set<StoreMonitor::AlarmId> StoreMonitor::list_due_alarms(const RecordStore&
   for (const SiteIndex gateway : replica_state_->failed_gateways) {
     alarms.emplace(StoreAlarmKind::kReplicaFailed, gateway);
   }
-  if (standby != StandbyState::kSynchronous && has_silent_peer_.value_or(true) && is_backup_needed()) {
+  const std::vector<KeySet> backup_keys = read_key_table(database_, kBackupKeyTable, site_count_);
+  if (standby != StandbyState::kSynchronous && has_silent_peer_.value_or(true) &&
+      is_backup_needed(backup_keys)) {
     alarms.emplace(StoreAlarmKind::kBackupNeeded, kNoSite);
   }
-  if (has_hole_before_window(store)) {
+  if (has_hole_before_window(store, backup_keys)) {
     alarms.emplace(StoreAlarmKind::kMissingHistory, kNoSite);
   }
   return alarms;
@@ -80,9 +82,8 @@ std::set<StoreMonitor::AlarmId> StoreMonitor::list_due_alarms(const RecordStore&
 
 // What a refill leaves if the replicas have evicted records. A backup with the same hole shows that it is
 // accepted.
-bool StoreMonitor::has_hole_before_window(const RecordStore& store) {
+bool StoreMonitor::has_hole_before_window(const RecordStore& store, std::span<const KeySet> backup_keys) {
   const std::vector<KeySet>& expiring_keys = replica_state_.value().expiring_keys;
-  const std::vector<KeySet> backup_keys = read_key_table(database_, kBackupKeyTable, site_count_);
   for (size_t site = 0; site < expiring_keys.size(); ++site) {
     for (const auto& [first, last] : expiring_keys[site].get_ranges()) {
       const RecordKey previous{first.epoch, first.sequence - 1};
@@ -95,11 +96,10 @@ bool StoreMonitor::has_hole_before_window(const RecordStore& store) {
   return false;
 }
 
-bool StoreMonitor::is_backup_needed() {
+bool StoreMonitor::is_backup_needed(std::span<const KeySet> backup_keys) {
   const std::vector<KeySet>& expiring_keys = replica_state_.value().expiring_keys;
   const auto has_all = [](const KeySet& keys, const KeySet& part) { return !keys.find_missing_keys(part); };
-  return !expiring_keys.empty() &&
-         !std::ranges::equal(read_key_table(database_, kBackupKeyTable, site_count_), expiring_keys, has_all);
+  return !expiring_keys.empty() && !std::ranges::equal(backup_keys, expiring_keys, has_all);
 }
 
 }  // namespace stormmesh

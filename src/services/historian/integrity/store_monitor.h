@@ -31,8 +31,8 @@ class StoreMonitor {
   using AlarmId = std::pair<StoreAlarmKind, SiteIndex>;
 
   std::set<AlarmId> list_due_alarms(const RecordStore& store);
-  bool has_hole_before_window(const RecordStore& store);
-  bool is_backup_needed();
+  bool has_hole_before_window(const RecordStore& store, std::span<const KeySet> backup_keys);
+  bool is_backup_needed(std::span<const KeySet> backup_keys);
 
   Database& database_;
   size_t site_count_;
