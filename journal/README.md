@@ -157,6 +157,7 @@ overtaken starts with a status line that names its successor.
 - [status-traffic](status-traffic.md): Naming a crash within 3 minutes, and what the statuses cost.
 - [status-on-change](status-on-change.md) (partly replaced): Why statuses are periodic by default.
 - [status-stamps](status-stamps.md): Dating a status correctly although its site's clock is slow.
+- [accounts-in-backups](accounts-in-backups.md): Logins that outlast a lost disk, and a backup that does not write to the store.
 - [logins](logins.md): Accounts and roles, and a limit on password guessing that locks no crew out.
 - [paging](paging.md): One alert for each cause, which outlasts an outage of the dashboard.
 - [scada-bridge](scada-bridge.md): Why Sparkplug B, and how sites and outages map onto it.
@@ -450,7 +451,7 @@ overtaken starts with a status line that names its successor.
 - [salvage-trusted-the-cell-count](salvage-trusted-the-cell-count.md): `restore` omitted rows with no warning.
 - [rows-lost-beside-a-restore](rows-lost-beside-a-restore.md): Levels and alarm actions were lost around a restore.
 - [store-identity](store-identity.md): `restore` took another deployment's backup.
-- [relative-store-path](relative-store-path.md) (partly open): With a relative `store`, the commands used a file that the historian did not.
+- [relative-store-path](relative-store-path.md): With a relative `store`, the commands used a file that the historian did not.
 - [stores-behind-links](stores-behind-links.md): A restore of a store behind a symbolic link lost its records.
 - [stores-from-before-an-upgrade](stores-from-before-an-upgrade.md): Two tools mishandled a store from before an upgrade.
 - [store-move-loses-levels](store-move-loses-levels.md): A move to another store lost levels, or was refused.

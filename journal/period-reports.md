@@ -41,3 +41,16 @@ A month of the five-year store, at a load average of 160 to 180, one run each:
 
 The guess was that the month's 2.3 million records would dominate. The kernel's time was the 570,000 unpacked rows, read by site through a 4 MB cache, four times.
 The cache accounts for the kernel's 4.9 s, and the saved scan for the 1.0 s of user time. The views `epoch_ends` and `is_verified` read the whole history, so `read_log_verification` derives the same from the period's rows.
+
+## An outage across an edge
+
+The first version spread a late volume evenly over its outage. In a pilot, 3 m3 were added to the meter just before its site returned, and the period that had ended before that got 2.47 m3 of them and `complete = true`.
+The test of partitions could not see it, since wrong shares add up too.
+
+| option | verdict |
+| --- | --- |
+| Keep the shares, and set `complete = false` | The figures of an incomplete period are lower bounds, and a share is none. |
+| Give it all to the period of the late reading | The same, and it invents a spill in that month. |
+| Neither period has the discharge; the later one has the volume as suspect | Chosen. Measured and suspect volumes still add up. Duration and count fall short, as lower bounds may. |
+
+An interval of up to 70 s is still split evenly, as between two regular readings. A gauge's late tips had the same fault: they went to the last hour of its outage. `export` writes only levels, and has no shares.

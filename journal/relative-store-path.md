@@ -28,3 +28,7 @@ restore. The backup stays intact, and the next `backup`, `report` or `export` na
 | `restore` always needs `--store` for a relative store | Complete, but it breaks the documented recovery of every pilot. |
 
 The last is the only complete one. `test_a_restore_reaches_an_installed_historian*` is the expected failure.
+
+## The decision
+
+The last option was taken. A restore is rare and urgent, and a historian that starts empty after one looks like a failed backup. The price is one option, and the refusal prints both forms of it.

@@ -56,3 +56,17 @@ The search passed 300 new seeds of `--failovers` and 80 of `--historians` with `
 Ignoring the drop notice, or skipping the poll, failed only one seed of 30 each, and not for a stale release. So no planted bug guards those two yet; that needs a mix that aims releases at a historian's return.
 
 To end the race of two rounds, a poll could carry its round's age, and the gateway would keep the youngest.
+
+## Historians that start together
+
+A site answers each status round once, and a gateway passes on the round of whichever historian it heard last. When that was the earlier one's, the later one could not use the answers, and started a round of its own after 180 s.
+Records arrived on time, but its phase stayed `catching_up`. With two historians that started within a second of each other, 7 of 10 pilot runs had this, in either order: the slower one needed 210 to 344 simulated seconds.
+
+| option | verdict |
+| --- | --- |
+| The gateway orders the rounds | It has only their hashes, so the poll's format would change. |
+| Start a round at the first unusable answer | Every ordinary restart has such answers in flight, and a round costs 2,400 statuses. |
+| Each historian adopts a peer's newer round, and the lower index starts one if neither is provably newer | Chosen. The order of the polls no longer matters. |
+
+The opposite race needed a second change: answers to the later round reached the earlier historian before it had heard of that round. It now asks a peer that has booted at once, and not at its next tick.
+Then all 10 runs took 32 to 79 s, and the two historians were within a second of each other.

@@ -244,6 +244,16 @@ def test_the_loss_of_every_copy_of_the_accounts_does_not_turn_logins_off(running
         give_order(url, "release", "crew")
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="docs/known-issues.md")
+def test_a_copy_from_before_the_first_account_requires_logins_without_a_historian(pilot, tmp_path):
+    pilot.commission()
+    old_copy = shutil.copytree(pilot.deployment, tmp_path / "copy")
+    add_accounts(pilot.deployment, alice="operator")
+    with start_watch(old_copy) as url:
+        if Client(url).send_request("/api/state")[0] == 200:
+            pytest.fail("the dashboard has answered without a login")
+
+
 def test_the_proxy_of_the_guide_makes_each_user_the_author_of_their_own_orders(running_pilot, tmp_path):
     pilot = running_pilot
     run_command("account", "add", pilot.deployment, "operator1", "--role", "operator", "--no-password")
