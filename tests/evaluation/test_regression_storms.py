@@ -182,7 +182,8 @@ def test_a_storm_above_the_design_storm_floods_no_street(tmp_path: Path) -> None
      {"dry-overflow": 2300}),
     ("flat/60/63001/heavy", {"fault": POWER_LOSS | {"start_s": 9 * 3600, "duration_s": 3600}},
      {"dry-overflow": 600}),
-    ("mixed/60/61340/cells", {}, {"dry-overflow": 80})])
+    ("mixed/60/61340/cells", {}, {"dry-overflow": 80}),
+    ("hill-town/60/911002/cloudburst", {"control": DEFAULTS}, {"river-spill": 320})])
 def test_known_harm(tmp_path, name, changes, bounds):
     values = find_failed_checks(tmp_path, name, **changes)
     assert all(check in bounds and value <= bounds[check] for check, value in values.items()), values
