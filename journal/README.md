@@ -257,6 +257,7 @@ overtaken starts with a status line that names its successor.
 - [second-review-of-checks](second-review-of-checks.md): Review of those after `8a19843`.
 - [third-review-of-checks](third-review-of-checks.md): Review of those after `b596f85`.
 - [fourth-review-of-checks](fourth-review-of-checks.md): Which wrong results the checks accepted, and the bugs that this found.
+- [fifth-review-of-checks](fifth-review-of-checks.md): Checks against planted defects, and three bugs of logins, returns and revocations.
 - [stale-reproducers](stale-reproducers.md): Reproducers that stopped before their trigger, and so proved nothing.
 - [plans-for-open-bugs](plans-for-open-bugs.md): Designs for the open bugs, none yet built.
 - [build-time](build-time.md): Shortening the first build.

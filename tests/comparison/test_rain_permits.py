@@ -64,10 +64,10 @@ def test_a_shower_with_a_heavy_spell_keeps_most_of_the_saving() -> None:
     write_town([6] * 18 + [22] + [6] * 3)
     passive_m3 = run_town(policy="passive")[0]
     # One run keeps from 44 to 76%.
-    default_m3, all_m3 = (
-        passive_m3 - statistics.median(run_town(control, seed=seed)[0] for seed in range(90000, 90009))
-        for control in ("", ALL_STORAGE))
-    assert default_m3 > 0.7 * all_m3
+    default_m3, all_m3 = ([passive_m3 - run_town(control, seed=seed)[0] for seed in range(90000, 90009)]
+                          for control in ("", ALL_STORAGE))
+    assert statistics.median(default_m3) > 0.7 * statistics.median(all_m3)
+    assert min(default_m3) > 0.35 * statistics.median(all_m3)
 
 
 def test_a_coarse_bucket_keeps_the_saving_in_light_rain() -> None:

@@ -182,6 +182,23 @@ TEST_P(PeerCopyTest, OneCommitTakesABoundedPartOfALongHistory) {
   EXPECT_EQ(historians[1].value().get_last_key(0).sequence, 200'000);
 }
 
+// A retired site sends nothing, so only the peer shows that its log has more.
+TEST_P(PeerCopyTest, ASiteIsMissingUntilItsRecordsHaveBeenCopied) {
+  send_epoch(1, 200'000, {});
+  run_ticks(1);
+  for (CatalogueSite& site : catalogue) {
+    site.is_retired = true;
+  }
+  start_historian(1);
+  const auto read_stage = [&] { return HistorianReader(locations[1]).read_statuses().at(0).catch_up_stage; };
+  run_ticks(2);
+  ASSERT_LT(historians[1].value().get_last_key(0).sequence, 200'000);
+  EXPECT_NE(read_stage(), CatchUpStage::kComplete);
+  run_ticks(6);
+  EXPECT_EQ(historians[1].value().get_last_key(0).sequence, 200'000);
+  EXPECT_EQ(read_stage(), CatchUpStage::kComplete);
+}
+
 TEST_P(PeerCopyTest, ADamagedRecordComesBackFromThePeer) {
   send_epoch(1, 50, {});
   start_historian(1);
