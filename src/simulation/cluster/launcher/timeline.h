@@ -1,5 +1,5 @@
 // DIR/timeline.jsonl: when this machine ended each phase of a run, and its counters along the way. Each line
-// is a JSON object. Nothing syncs it, and no run depends on it. docs/cluster.md lists the keys.
+// is a JSON object. Nothing syncs it, and no run depends on it. docs/cluster.md lists the events.
 #pragma once
 
 #include <cstdint>
