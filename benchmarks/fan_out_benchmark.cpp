@@ -19,8 +19,8 @@ struct Options {
   size_t host_index = 0;
   std::vector<double> periods_ms{200, 100, 70, 50, 40, 30, 25, 20, 15, 10, 5};
   double duration_s = 1.5;
-  size_t datagram_bytes = 320;  // The samples of 2.4 sites.
-  double reply_fraction = 0.4;  // Lindmere has 390 sites with actuators.
+  size_t datagram_bytes = 320;   // The samples of 2.4 sites.
+  double reply_fraction = 0.78;  // Lindmere has 780 sites with actuators.
   double idle_timeout_s = 60;
 };
 
