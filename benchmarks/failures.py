@@ -10,6 +10,7 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from evaluation.harm import Check, find_harms
 from evaluation.model_text import ModelText, find_reachable_nodes
 from evaluation.outages import find_rain_peak_s
 from evaluation.program import Program, open_program
@@ -55,6 +56,16 @@ def add_failure(program: Program, city: Scenario, failure: str) -> Scenario:
     return city
 
 
+def judge_run(program: Program, city: Scenario, scenario: Scenario) -> tuple[RunResult, list[Check]]:
+    """Returns the result of `mesh` on `scenario`, and its harm against `passive` on `city`."""
+    def run_longer(policy: str, extra_h: float) -> RunResult:
+        source = city if policy == "passive" else scenario
+        return program.run_policy(source.derive_variant(storm={"duration_h": DURATION_H + extra_h}), policy)
+
+    result = program.run_policy(scenario, "mesh")
+    return result, find_harms(program.copy_path, result, program.run_policy(city, "passive"), run_longer)
+
+
 def list_savings_m3(results: list[RunResult], passives: list[RunResult]) -> list[float]:
     return [passive.get_volume_m3("river_spill") - result.get_volume_m3("river_spill")
             for result, passive in zip(results, passives)]
@@ -94,15 +105,20 @@ def run_benchmark(arguments: list[str]) -> None:
                             for family, seed in zip(itertools.cycle(FAMILIES), options.seeds)]
         cities = [city.derive_variant(storm={"duration_h": DURATION_H}) for city in cities]
 
-        def run_failure(city: Scenario, failure: str) -> RunResult:
-            return program.run_policy(add_failure(program, city, failure), "mesh")
+        def run_failure(city: Scenario, failure: str) -> tuple[RunResult, list[Check]]:
+            return judge_run(program, city, add_failure(program, city, failure))
 
         passives = list(executor.map(program.run_policy, cities, itertools.repeat("passive")))
         pending = {failure: executor.map(run_failure, cities, itertools.repeat(failure))
                    for failure in (NO_FAULT, *options.failures)}
-        rows = {failure: list(results) for failure, results in pending.items()}
+        verdicts = {failure: list(pairs) for failure, pairs in pending.items()}
+    rows = {failure: [result for result, _ in pairs] for failure, pairs in verdicts.items()}
     for failure, results in rows.items():
-        print(format_row(failure, results, rows[NO_FAULT], passives))
+        harms = {index: checks for index, (_, checks) in enumerate(verdicts[failure]) if checks}
+        print(f"{format_row(failure, results, rows[NO_FAULT], passives)}; {len(harms)} do harm")
+        for index, checks in harms.items():
+            print(f"  {(options.scenarios or options.seeds)[index]}:",
+                  ", ".join(f"{check.name} {check.value:.1f} (limit {check.limit:.1f})" for check in checks))
         if options.by_city:
             print(*(f"{saved_m3:6.0f}" for saved_m3 in list_savings_m3(results, passives)))
 
