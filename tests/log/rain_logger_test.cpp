@@ -104,6 +104,13 @@ TEST_F(RainLogging, AGaugeIsDeadAfterAMinuteWithoutAReading) {
                                            Reading(3600, kNoReading, 2200), Reading(3720, kPartial, 2200)));
 }
 
+TEST_F(RainLogging, TheDryTimeBeforeAGaugeDiesIsLoggedAsComplete) {
+  run_until(3000);
+  is_silent = true;
+  run_until(3100);
+  EXPECT_THAT(read_readings(), ElementsAre(Reading(3000, kComplete, 0), Reading(3055, kNoReading, 0)));
+}
+
 TEST_F(RainLogging, TheTipsOfAnOutageOfThePlcAreCountedAsALowerBound) {
   run_until(10);
   now_s = 1000;

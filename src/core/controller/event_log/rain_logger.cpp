@@ -11,6 +11,8 @@ namespace {
 constexpr int64_t kRainReadingPeriodMs = 60'000;
 // Dry records are the evidence that the gauge was read.
 constexpr int64_t kDryReadingPeriodMs = 3'600'000;
+// Limits the records of a gauge or a PLC that misses samples all day.
+constexpr int64_t kMinUnloggedMs = 180'000;
 // 600 mm/h, which is far above any design storm.
 constexpr int64_t kMaxRainUmPerPeriod = 10'000;
 // After a longer silence, a larger step may as well come from another counter.
@@ -24,6 +26,9 @@ int64_t compute_max_step_um(int64_t elapsed_ms) {
 }  // namespace
 
 void RainLogger::observe(const Sample& sample, EventLog& log) {
+  if (sample.rain_um == kNoRainReading) {
+    log_last_reading(sample.time_ms, log);
+  }
   count_rain(sample);
   const auto is_due = [&](int64_t period_ms) {
     return sample.time_ms >= get_next_reading_ms(checked_ms_, period_ms);
@@ -32,7 +37,7 @@ void RainLogger::observe(const Sample& sample, EventLog& log) {
     return;
   }
   if (has_new_rain_ || (is_dead() ? !has_logged_death_ : !is_complete_) || is_due(kDryReadingPeriodMs)) {
-    append_record(sample, log);
+    append_record(sample.time_ms, log);
   }
   checked_ms_ = sample.time_ms;
 }
@@ -40,7 +45,14 @@ void RainLogger::observe(const Sample& sample, EventLog& log) {
 void RainLogger::log_final_reading(const Sample& sample, EventLog& log) {
   if (!std::exchange(is_closed_, true) && reading_um_ != kNoRainReading) {
     count_rain(sample);
-    append_record(sample, log);
+    append_record(sample.time_ms, log);
+  }
+}
+
+void RainLogger::log_last_reading(int64_t time_ms, EventLog& log) {
+  if (is_complete_ && !is_closed_ && time_ms <= reading_ms_ + kSamplePeriod.count() &&
+      time_ms >= logged_ms_ + kMinUnloggedMs) {
+    append_record(time_ms, log);
   }
 }
 
@@ -76,12 +88,12 @@ void RainLogger::count_rain(const Sample& sample) {
   }
 }
 
-void RainLogger::append_record(const Sample& sample, EventLog& log) {
+void RainLogger::append_record(int64_t time_ms, EventLog& log) {
   const RainCoverage live_coverage = is_complete_ ? RainCoverage::kComplete : RainCoverage::kPartial;
-  if (append_reading(
-          make_rain_reading_record(sample.time_ms, is_dead() ? RainCoverage::kNoReading : live_coverage,
-                                   counted_um_, is_dead() ? kNoRainReading : reading_um_),
-          log)) {
+  if (append_reading(make_rain_reading_record(time_ms, is_dead() ? RainCoverage::kNoReading : live_coverage,
+                                              counted_um_, is_dead() ? kNoRainReading : reading_um_),
+                     log)) {
+    logged_ms_ = time_ms;
     has_new_rain_ = false;
     has_logged_death_ = is_dead();
     is_complete_ = !is_dead();

@@ -17,6 +17,9 @@ class RainLogger {
   void observe(const Sample& sample, EventLog& log);
   // Replaces observe() at a decommissioned site. Only its first call may append a record.
   void log_final_reading(const Sample& sample, EventLog& log);
+  // The readings stop after `time_ms`. Logs that the gauge was read until then, which in dry weather no
+  // record of up to an hour shows.
+  void log_last_reading(int64_t time_ms, EventLog& log);
 
   // For AlarmCode::kRainGaugeFault.
   bool is_dead() const { return missing_count_ == kMaxMissingCount; }
@@ -25,13 +28,14 @@ class RainLogger {
   static constexpr uint8_t kMaxMissingCount = 12;  // A minute of samples.
 
   void count_rain(const Sample& sample);
-  void append_record(const Sample& sample, EventLog& log);
+  void append_record(int64_t time_ms, EventLog& log);
 
   int64_t reading_um_ = kNoRainReading;      // The last one,
   int64_t reading_ms_ = 0;                   // and its time.
   int64_t before_fall_um_ = kNoRainReading;  // The reading before the counter fell, until it next rises.
   int64_t counted_um_ = 0;
   int64_t checked_ms_ = kNeverMs;  // When it last considered a record.
+  int64_t logged_ms_ = kNeverMs;   // When it last appended one.
   uint8_t missing_count_ = 0;      // Consecutive samples without a reading.
   bool has_new_rain_ = false;      // These two are since the last record.
   bool is_complete_ = false;
