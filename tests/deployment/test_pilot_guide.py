@@ -11,7 +11,6 @@ import subprocess
 import sys
 import tempfile
 import time
-import warnings
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -108,11 +107,12 @@ def check_replay(directory, storm):
     true_ml = storm["water"]["river_spill_ml"]
     passive_ml, replayed_ml = (replay["cases"][case]["river_spill_ml"] for case in ("passive", "operated"))
     print(f"spill in ml: rehearsed {true_ml}, replayed {replayed_ml}, passive {passive_ml}")
-    assert 0 < replayed_ml < 0.92 * passive_ml
-    # No model reproduces a stall of a busy machine. The sites must then have logged it.
-    if replayed_ml != pytest.approx(true_ml, rel=0.05):
-        assert "interruption" in {entry["kind"] for entry in replay["qualifications"]}
-        warnings.warn(f"the rehearsal stalled, and spilled {true_ml} ml against {replayed_ml} ml")
+    # The model follows the logged commands and trips, so this holds even if a busy machine stalls the sites.
+    assert replayed_ml == pytest.approx(true_ml, rel=0.05)
+    assert 0 < replay["cases"]["mesh"]["river_spill_ml"] < 0.92 * passive_ml
+    qualifications = {entry["kind"] for entry in replay["qualifications"]}
+    assert 0 < replayed_ml < 0.92 * passive_ml or "interruption" in qualifications
+    assert "rain_gap" not in qualifications or "interruption" in qualifications
 
 
 @pytest.fixture

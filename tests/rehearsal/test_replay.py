@@ -3,7 +3,6 @@
 import json
 import re
 import sys
-import warnings
 from pathlib import Path
 
 import pytest
@@ -44,29 +43,21 @@ def list_qualifications(replay):
     return {entry["kind"]: entry["text"] for entry in replay["qualifications"]}
 
 
-def is_disturbed(pilot, replay):  # noqa: F811
-    """Whether a busy machine has stalled the plant or the controllers, which no model reproduces."""
-    summary = json.loads((pilot.path / "plant/summary.json").read_text())
-    evidence = [summary["hardware_trip_count"], summary["skipped_period_count"] > 4,
-                replay["gauges"][0]["gap_s"] >= 300, "interruption" in list_qualifications(replay)]
-    if any(evidence):
-        warnings.warn(f"the rehearsal stalled, so its spill is not compared: {evidence}")
-    return any(evidence)
-
-
 def test_the_replay_of_a_controlled_storm_has_its_spill_and_fits_its_levels(pilot):  # noqa: F811
     true_spill_ml, period = rehearse_storm(pilot, "mesh", 80)
     replay = replay_period(pilot, *period)
     cases = replay["cases"]
     assert replay["answer"].startswith("Control saved") and replay["controlled_site_count"] == 4
     assert all(site["fit"]["sample_count"] > 0 for site in replay["sites"])
-    if not is_disturbed(pilot, replay):
-        assert cases["operated"]["river_spill_ml"] == pytest.approx(true_spill_ml, rel=0.05)
-        assert 0 < true_spill_ml < 0.92 * cases["passive"]["river_spill_ml"]
-        assert {gauge["site"]: gauge["depth_mm"] for gauge in replay["gauges"]} == pytest.approx(
-            {"N3": 12, "N7": 11}, abs=0.21)
-        # The tanks are still full when the period ends.
-        assert list_qualifications(replay).keys() - {"rain_gap"} == {"held_water"}
+    # The model follows the logged commands and trips, so this holds even if a busy machine stalls the sites.
+    assert cases["operated"]["river_spill_ml"] == pytest.approx(true_spill_ml, rel=0.05)
+    assert 0 < cases["mesh"]["river_spill_ml"] < 0.92 * cases["passive"]["river_spill_ml"]
+    assert {gauge["site"]: gauge["depth_mm"] for gauge in replay["gauges"]} == pytest.approx(
+        {"N3": 12, "N7": 11}, abs=0.21)
+    qualifications = list_qualifications(replay)
+    print(true_spill_ml, cases, qualifications)
+    assert not {"poor_fit", "spill_mismatch"} & qualifications.keys()
+    assert true_spill_ml < 0.92 * cases["passive"]["river_spill_ml"] or "interruption" in qualifications
 
     with start_chromium() as driver:
         page = Page(driver)
@@ -95,10 +86,9 @@ def test_a_shadow_pilot_gets_its_possible_saving_which_a_gap_or_a_wrong_model_qu
     assert replay["answer"].startswith("No site was in control. Control would have saved")
     qualifications = list_qualifications(replay)
     assert "N7" in qualifications["rain_gap"]
-    if not is_disturbed(pilot, replay):
-        assert cases["passive"]["river_spill_ml"] == pytest.approx(true_spill_ml, rel=0.05)
-        assert 0 < cases["mesh"]["river_spill_ml"] < 0.92 * true_spill_ml
-        assert not {"poor_fit", "spill_mismatch"} & qualifications.keys()
+    assert cases["passive"]["river_spill_ml"] == pytest.approx(true_spill_ml, rel=0.05)
+    assert 0 < cases["mesh"]["river_spill_ml"] < 0.92 * true_spill_ml
+    assert not {"poor_fit", "spill_mismatch"} & qualifications.keys()
 
     replace_text(pilot.path / "city.inp", r"^(S_N\d RG\d N\d) \S+", r"\1 3")
     assert {"poor_fit", "spill_mismatch"} <= list_qualifications(replay_period(pilot, *period)).keys()

@@ -9,6 +9,7 @@ namespace stormmesh {
 namespace {
 
 using ::testing::ElementsAre;
+using ::testing::Pair;
 
 constexpr int64_t kMinuteMs = 60'000;
 constexpr int64_t kHourMs = 60 * kMinuteMs;
@@ -35,7 +36,7 @@ TEST(ModelRain, AGaugeWithoutARecordOrWithAGapTakesTheRainOfTheOthers) {
       {-kHourMs, 0, 3, true}, {0, kHourMs, 10, true}, {kHourMs, 2 * kHourMs, 0, false}};
   const std::vector<GaugeInterval> second{{0, kHourMs, 20, true}, {kHourMs, 2 * kHourMs, 6, true}};
   const RainTransfer transfer =
-      transfer_recorded_rain(std::array{GaugeRecord{0, first}, GaugeRecord{2, second}}, model);
+      transfer_recorded_rain(std::array{GaugeRecord{0, first}, GaugeRecord{2, second}}, 0, model);
   EXPECT_THAT(transfer.unmeasured_gauges, ElementsAre("G1"));
   EXPECT_THAT(transfer.gap_durations_ms, ElementsAre(kHourMs, 0));
   EXPECT_NEAR(transfer.depths_mm[0], 10, 1e-4);
@@ -47,24 +48,34 @@ TEST(ModelRain, AGaugeWithoutARecordOrWithAGapTakesTheRainOfTheOthers) {
 TEST(ModelRain, ALowerBoundIsUsedWhereNoRecordIsComplete) {
   Model model = make_gauge_model();
   const std::vector<GaugeInterval> intervals{{30'000, 90'000, 2, false}, {90'000, 90'000, 1, false}};
-  transfer_recorded_rain(std::array{GaugeRecord{0, intervals}}, model);
+  transfer_recorded_rain(std::array{GaugeRecord{0, intervals}}, 0, model);
   EXPECT_NEAR(sum_rain_mm(model, 2, 0, 2 * kHourMs), 3, 1e-4);
+}
+
+TEST(ModelRain, TheTipsOfSteadyRainAreNoBurstsAndACloudburstStays) {
+  Model model = make_gauge_model();
+  std::vector<GaugeInterval> intervals;
+  for (int64_t minute = 0; minute < 60; ++minute) {
+    // 15 mm/h, and 120 mm/h in one minute.
+    const double depth_mm = minute == 50 ? 2 : minute % 4 == 0 ? 0.4 : 0.2;
+    intervals.push_back({minute * kMinuteMs, (minute + 1) * kMinuteMs, depth_mm, true});
+  }
+  transfer_recorded_rain(std::array{GaugeRecord{0, intervals}}, 0.2, model);
+  for (int64_t minute = 5; minute < 40; ++minute) {
+    EXPECT_NEAR(60 * sum_rain_mm(model, 0, minute * kMinuteMs, (minute + 1) * kMinuteMs), 15, 0.5);
+  }
+  EXPECT_NEAR(sum_rain_mm(model, 0, 50 * kMinuteMs, 51 * kMinuteMs), 2, 0.201);
+  EXPECT_NEAR(sum_rain_mm(model, 0, -kHourMs, 2 * kHourMs), 16.8, 1e-3);
 }
 
 TEST(OperatedMode, OnlyWetWeatherCounts) {
   const std::vector<RainInterval> wet{{10 * kHourMs, 13 * kHourMs}};
-  std::vector<ModeChange> changes{{-kHourMs, OperatingMode::kShadow},
-                                  {9 * kHourMs, OperatingMode::kMesh},
-                                  {10 * kHourMs, OperatingMode::kSafety},
-                                  {14 * kHourMs, OperatingMode::kLockout}};
-  OperatedMode operated = find_operated_mode({.modes = changes}, wet);
-  EXPECT_EQ(operated.mode, SiteMode::kMesh);
-  EXPECT_FALSE(operated.has_changed || operated.has_order);
-  changes[2] = {11 * kHourMs, OperatingMode::kShadow};
-  changes[3].time_ms = 12 * kHourMs;
-  operated = find_operated_mode({.modes = changes}, wet);
-  EXPECT_EQ(operated.mode, SiteMode::kShadow);
-  EXPECT_TRUE(operated.has_changed && operated.has_order);
+  std::vector<ModeChange> changes{{-kHourMs, OperatingMode::kMesh},
+                                  {9 * kHourMs, OperatingMode::kShadow},
+                                  {14 * kHourMs, OperatingMode::kMesh}};
+  EXPECT_EQ(find_operated_mode({.modes = changes}, wet).mode, SiteMode::kShadow);
+  changes[2].time_ms = 12 * kHourMs;
+  EXPECT_EQ(find_operated_mode({.modes = changes}, wet).mode, SiteMode::kMesh);
   EXPECT_EQ(find_operated_mode({}, wet).mode, std::nullopt);
 }
 
@@ -73,13 +84,51 @@ TEST(OperatedMode, AFallbackOrATripInWetWeatherIsAnInterruption) {
   const auto is_interrupted = [&](int64_t fallback_end_ms, int64_t trip_ms) {
     return find_operated_mode(
                {.modes = {{0, OperatingMode::kFallback}, {fallback_end_ms, OperatingMode::kMesh}},
-                .trip_times_ms = {trip_ms}},
+                .history = {.interruptions = {{trip_ms, trip_ms + 1}}}},
                wet)
         .has_interruption;
   };
   EXPECT_FALSE(is_interrupted(kHourMs + kMinuteMs, 0));
   EXPECT_TRUE(is_interrupted(kHourMs + 5 * kMinuteMs, 0));
   EXPECT_TRUE(is_interrupted(0, kHourMs));
+}
+
+std::vector<std::pair<int64_t, std::optional<float>>> list_settings(std::vector<Record> log,
+                                                                    std::span<const LevelRow> levels,
+                                                                    uint32_t actuator) {
+  for (uint32_t sequence = 0; Record & record : log) {
+    record.key = {1, ++sequence};
+  }
+  std::vector<std::pair<int64_t, std::optional<float>>> settings;
+  for (const ActuatorSetting& setting : reconstruct_actuator_history(log, levels, 2, false).settings) {
+    if (setting.actuator == actuator) {
+      settings.emplace_back(setting.time_ms, setting.position);
+    }
+  }
+  return settings;
+}
+
+Record make_setting_record(int64_t time_ms, uint8_t actuator_index, float setting) {
+  return make_command_record({.sample_time_ms = time_ms, .value = setting, .actuator_index = actuator_index});
+}
+
+TEST(ActuatorHistory, ARefusedCommandHasNoEffectAndATripPrecedesTheCommandsOfItsSample) {
+  EXPECT_THAT(list_settings({make_setting_record(0, 0, 0.5), make_setting_record(10'000, 0, 0),
+                             make_outcome_record(20'000, 0, {1, 2}, Outcome::kNotApplied, 0.5),
+                             make_setting_record(kHourMs, 0, 0.25),
+                             make_alarm_record(kHourMs, AlarmCode::kHardwareTrip, true)},
+                            {}, 0),
+              ElementsAre(Pair(0, 0.5F), Pair(80'000, std::nullopt), Pair(kHourMs, 0.25F)));
+}
+
+TEST(ActuatorHistory, AnActuatorThatAStuckAlarmDoesNotNameIgnoresCommandsUntilItMoves) {
+  const std::vector<LevelRow> levels{
+      {0, kMinuteMs, 0, 0, 100}, {0, 3 * kMinuteMs, 0, 0, 100}, {0, 5 * kMinuteMs, 0, 0, 25}};
+  EXPECT_THAT(
+      list_settings({make_alarm_record(kMinuteMs, AlarmCode::kStuckActuator, true, 0, 1),
+                     make_setting_record(2 * kMinuteMs, 0, 0.5), make_setting_record(4 * kMinuteMs, 0, 0.25)},
+                    levels, 0),
+      ElementsAre(Pair(2 * kMinuteMs, 1.0F), Pair(4 * kMinuteMs, 0.25F)));
 }
 
 TEST(OperatedMode, ASuspectSensorInWetWeatherIsAnInterruption) {

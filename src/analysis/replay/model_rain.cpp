@@ -47,6 +47,23 @@ std::vector<RecordedMinute> resample_record(std::span<const GaugeInterval> inter
   return minutes;
 }
 
+// Whole tips turn steady rain into bursts of a minute, which would revoke the permits of a simulated mesh.
+// This straightens the cumulative depth, and moves it by at most half a tip, so a real burst stays.
+void smooth_tips(float tip_mm, std::vector<RecordedMinute>& minutes) {
+  constexpr int kPassCount = 16;
+  std::vector<float> shifts_mm(minutes.size());  // Of the cumulative depth at the end of each minute.
+  for (int pass = 0; pass < kPassCount; ++pass) {
+    // Alternate minutes, so that the rain moves in neither direction.
+    for (size_t index = pass % 2; index + 1 < minutes.size(); index += 2) {
+      const float step_mm = std::clamp((minutes[index + 1].depth_mm - minutes[index].depth_mm) / 2,
+                                       -tip_mm / 2 - shifts_mm[index], tip_mm / 2 - shifts_mm[index]);
+      shifts_mm[index] += step_mm;
+      minutes[index].depth_mm += step_mm;
+      minutes[index + 1].depth_mm -= step_mm;
+    }
+  }
+}
+
 // By record. A gauge's own records outweigh all others.
 std::vector<double> list_weights(const Model& model, uint32_t gauge, std::span<const GaugeRecord> records) {
   constexpr double kOwnWeight = 1e100;
@@ -86,24 +103,25 @@ double interpolate_depth_mm(std::span<const std::vector<RecordedMinute>> records
 
 }  // namespace
 
-RainTransfer transfer_recorded_rain(std::span<const GaugeRecord> records, Model& model) {
+RainTransfer transfer_recorded_rain(std::span<const GaugeRecord> records, double tip_mm, Model& model) {
   const int64_t duration_ms = convert_to_ms(model.options.duration_s);
   const int64_t minute_count = (duration_ms + kMinuteMs - 1) / kMinuteMs;
   RainTransfer transfer;
   std::vector<std::vector<RecordedMinute>> resampled;
   std::vector<bool> is_wet(minute_count);
   for (const GaugeRecord& record : records) {
-    const std::vector<RecordedMinute>& minutes =
+    std::vector<RecordedMinute>& minutes =
         resampled.emplace_back(resample_record(record.intervals, minute_count));
     double& depth_mm = transfer.depths_mm.emplace_back();
     int64_t& gap_ms = transfer.gap_durations_ms.emplace_back();
+    for (int64_t index = kHistoryMinuteCount; index < minute_count; ++index) {
+      depth_mm += minutes[index].depth_mm;
+      gap_ms += std::max<int64_t>(
+          std::min(kMinuteMs, duration_ms - index * kMinuteMs) - minutes[index].complete_ms, 0);
+    }
+    smooth_tips(static_cast<float>(tip_mm), minutes);
     for (int64_t index = 0; index < minute_count; ++index) {
       is_wet[index] = is_wet[index] || minutes[index].depth_mm > 0;
-      if (index >= kHistoryMinuteCount) {
-        depth_mm += minutes[index].depth_mm;
-        gap_ms += std::max<int64_t>(
-            std::min(kMinuteMs, duration_ms - index * kMinuteMs) - minutes[index].complete_ms, 0);
-      }
     }
   }
   const std::vector<std::string> users = list_gauge_users(model);

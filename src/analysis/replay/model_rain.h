@@ -25,6 +25,6 @@ struct RainTransfer {
 // Replaces the rain of `model`, which starts kRainHistoryMs before the period of `records` and ends with it.
 // In a minute that none of its own records covers, a gauge takes the others' rain, by inverse squared
 // distance.
-RainTransfer transfer_recorded_rain(std::span<const GaugeRecord> records, Model& model);
+RainTransfer transfer_recorded_rain(std::span<const GaugeRecord> records, double tip_mm, Model& model);
 
 }  // namespace stormmesh

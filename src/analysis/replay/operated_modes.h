@@ -1,4 +1,4 @@
-// Which mode each site was in while it mattered. A simulation keeps one mode for each site throughout.
+// Which mode each site was in while it mattered.
 #pragma once
 
 #include <cstdint>
@@ -12,10 +12,9 @@
 namespace stormmesh {
 
 struct OperatedMode {
-  std::optional<SiteMode> mode;  // The one that it had for longest. Empty if it has logged none.
-  bool has_changed = false;
-  bool has_order = false;         // An override or a lockout.
-  bool has_interruption = false;  // A fallback or a hardware trip.
+  // SiteMode::kMesh if it was in control at all, or else the longest. Empty if it has logged none.
+  std::optional<SiteMode> mode;
+  bool has_interruption = false;  // A long fallback, or one of ActuatorHistory::interruptions.
 };
 
 // `wet_intervals` ascend, within the period.

@@ -92,15 +92,9 @@ PageJson list_qualifications(const PageJson& replay) {
             select_names(replay["gauges"], "site",
                          [](const PageJson& gauge) { return gauge["gap_s"] >= kMinRainGapS; }));
   add_names(
-      "mode_change",
-      "the mode changed in wet weather at {}, and the model has the one that lasted longest. Replay each "
-      "part by itself.",
-      select_names(sites, "name", [](const PageJson& site) { return site["has_changed_mode"] == true; }));
-  add_names("order", "an override or a lockout was in force in wet weather at {}, which the model lacks.",
-            select_names(sites, "name", [](const PageJson& site) { return site["has_order"] == true; }));
-  add_names(
       "interruption",
-      "control fell back or was tripped in wet weather at {}, so it may have saved less than the model.",
+      "control was interrupted in wet weather at {}. The saving allows for that, and takes a PLC that was "
+      "not read to have run its own logic.",
       select_names(sites, "name", [](const PageJson& site) { return site["has_interruption"] == true; }));
   add_names("expired_series", "the model's time series {} do not cover the period.",
             replay["expired_series"]);

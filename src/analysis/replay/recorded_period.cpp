@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "analysis/report/deployment_history.h"
 #include "operations/page/site_mode.h"
@@ -14,6 +15,10 @@ namespace {
 
 // The period is one run, and its levels are held in memory.
 constexpr int64_t kMaxDayCount = 366;
+// The longest override, and the model's lead.
+constexpr int64_t kCommandHistoryMs = 7 * kDayLengthMs + kReplayLeadMs;
+// A working site reports twice in this time.
+constexpr int64_t kMaxStatusPeriodMs = kHourLengthMs;
 
 // A gauge logs a tip within a minute, but dry weather only on the hour. So the time since its last record was
 // dry for as long as its site has reported a working gauge and a log without backlog.
@@ -46,32 +51,68 @@ void read_rain(const DeploymentHistory& history, TimeRange range, RecordedPeriod
   }
 }
 
-// Looks ever further back for the mode in which the period starts, since a site logs only its changes.
-std::vector<ModeChange> read_modes(Database& database, SiteIndex site, TimeRange range) {
-  for (int64_t lookback_ms = kDayLengthMs;; lookback_ms *= 8) {
-    std::vector<ModeChange> changes;
-    database.scan_records(
-        {.first_site = site,
-         .last_site = site,
-         .kind = RecordKind::kMode,
-         .period = {range.from_ms - lookback_ms, range.to_ms}},
-        [&](const StoredRecord& stored) {
-          changes.push_back({stored.record.time_ms - range.from_ms, OperatingMode{stored.record.detail}});
-        });
-    if (lookback_ms > range.from_ms || std::ranges::any_of(changes, [](const ModeChange& change) {
-          return change.time_ms <= 0 && find_commissioned_mode(change.mode);
-        })) {
-      return changes;
+// The site's records in `context`, and outside it those that state what lasts: boots, modes, alarms and
+// lockouts. They are in key order, and their times count from `origin_ms`.
+std::vector<Record> read_site_log(Database& database, SiteIndex site, TimeRange context, int64_t origin_ms) {
+  std::vector<Record> log;
+  const auto add_record = [&](const StoredRecord& stored) {
+    log.push_back(stored.record);
+    log.back().time_ms -= origin_ms;
+  };
+  database.scan_records({.first_site = site, .last_site = site, .period = context}, add_record);
+  for (const RecordKind kind :
+       {RecordKind::kBoot, RecordKind::kMode, RecordKind::kAlarm, RecordKind::kOrderState}) {
+    for (const TimeRange period :
+         {TimeRange{.to_ms = context.from_ms}, TimeRange{.from_ms = context.to_ms}}) {
+      database.scan_records({.first_site = site, .last_site = site, .kind = kind, .period = period},
+                            add_record);
     }
   }
+  std::ranges::sort(log, {}, &Record::key);
+  return log;
 }
 
-void read_trips(Database& database, TimeRange range, RecordedPeriod& period) {
-  database.scan_records({.kind = RecordKind::kAlarm, .period = range}, [&](const StoredRecord& stored) {
-    if (AlarmCode{stored.record.detail} == AlarmCode::kHardwareTrip && stored.record.amount == 1) {
-      period.sites.at(stored.site).trip_times_ms.push_back(stored.record.time_ms - range.from_ms);
+bool is_down(const SiteStatus& status) {
+  return status.reachability != Reachability::kReachable || has_alarm(status, AlarmCode::kPlcFailure);
+}
+
+void read_sites(const DeploymentHistory& history, TimeRange range, RecordedPeriod& period) {
+  Database& database = history.get_reader().get_database();
+  const Catalogue& catalogue = history.get_catalogue();
+  std::vector<std::vector<LevelRow>> actuator_levels(catalogue.size());
+  const auto add_level = [&](LevelRow row) {
+    row.time_ms -= range.from_ms;
+    if (row.depth_mm && row.actuator_index.value_or(0) == 0 && row.time_ms >= 0 &&
+        row.time_ms < period.duration_ms) {
+      period.levels.push_back({row.time_ms, static_cast<float>(*row.depth_mm) / 1000, row.site});
     }
-  });
+    if (row.actuator_index) {
+      actuator_levels.at(row.site).push_back(row);
+    }
+  };
+  scan_levels(database, add_level, {range.from_ms - kReplayLeadMs, range.to_ms + kMaxStatusPeriodMs});
+  // A store of schema version 3 gives them by site.
+  std::ranges::stable_sort(period.levels, {}, &LevelSample::time_ms);
+  const std::vector<SiteStatus> statuses = history.get_reader().read_statuses();
+  for (size_t index = 0; index < catalogue.size(); ++index) {
+    const CatalogueSite& site = catalogue[index];
+    RecordedSite& recorded =
+        period.sites.emplace_back(RecordedSite{.name = site.name, .actuator_names = site.actuators});
+    if (site.actuators.empty()) {
+      continue;
+    }
+    const std::vector<Record> log =
+        read_site_log(database, index, {range.from_ms - kCommandHistoryMs, range.to_ms + kMaxStatusPeriodMs},
+                      range.from_ms);
+    for (const Record& record : log) {
+      if (record.kind == RecordKind::kMode) {
+        recorded.modes.push_back({record.time_ms, OperatingMode{record.detail}});
+      }
+    }
+    recorded.history =
+        reconstruct_actuator_history(log, std::exchange(actuator_levels[index], {}), site.actuators.size(),
+                                     site.is_retired || is_down(statuses.at(index)));
+  }
 }
 
 MeteredSpill sum_spills(const OutfallSpills& outfall) {
@@ -108,21 +149,8 @@ RecordedPeriod read_recorded_period(const Deployment& deployment, const PeriodOp
     throw InputError(fmt::format("the period has {} days, and the limit is {}; pass --from and --to",
                                  period.duration_ms / kDayLengthMs, kMaxDayCount));
   }
-  Database& database = history.get_reader().get_database();
-  for (const CatalogueSite& site : history.get_catalogue()) {
-    period.sites.push_back({.name = site.name, .modes = read_modes(database, period.sites.size(), range)});
-  }
+  read_sites(history, range, period);
   read_rain(history, range, period);
-  read_trips(database, range, period);
-  const auto add_level = [&](const LevelRow& row) {
-    if (row.depth_mm && row.actuator_index.value_or(0) == 0) {
-      period.levels.push_back(
-          {row.time_ms - range.from_ms, static_cast<float>(*row.depth_mm) / 1000, row.site});
-    }
-  };
-  scan_levels(database, add_level, range);
-  // A store of schema version 3 gives them by site.
-  std::ranges::stable_sort(period.levels, {}, &LevelSample::time_ms);
   for (const OutfallSpills& outfall : history.read_spills()) {
     period.spills[outfall.name] = sum_spills(outfall);
   }

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "analysis/replay/actuator_history.h"
 #include "analysis/report/recorded_rain.h"
 #include "core/protocol/record.h"
 #include "operations/deployment/deployment.h"
@@ -16,6 +17,8 @@ namespace stormmesh {
 
 // Soil remembers rain for weeks, so a replay reads this much of it before its period.
 inline constexpr int64_t kRainHistoryMs = int64_t{30} * 24 * 3'600'000;
+// A simulation starts this long before the period, to meet it in the right state.
+inline constexpr int64_t kReplayLeadMs = 24 * 3'600'000;
 
 struct ModeChange {
   int64_t time_ms = 0;
@@ -29,8 +32,9 @@ struct RecordedSite {
   std::string name;
   // Ascending, from up to kRainHistoryMs before the period. Empty for a site without a gauge.
   std::optional<std::vector<GaugeInterval>> rain;
-  std::vector<ModeChange> modes;       // In the order of its log, from the last one before the period.
-  std::vector<int64_t> trip_times_ms;  // At which the hardware took an actuator back.
+  std::vector<ModeChange> modes;  // In the order of its log.
+  std::vector<std::string> actuator_names;
+  ActuatorHistory history;  // By the indices of `actuator_names`.
 };
 
 struct LevelSample {

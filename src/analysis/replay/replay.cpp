@@ -45,84 +45,51 @@ FrameGrid make_frame_grid(int64_t duration_ms, size_t site_count) {
   return {frame_ms, (duration_ms - 1) / frame_ms + 1};
 }
 
-std::shared_ptr<const Commissioning> commission_in_modes(const City& scenario_city,
-                                                         std::span<const SiteMode> modes,
-                                                         size_t thread_count) {
-  City city = scenario_city.commissioning_city ? *scenario_city.commissioning_city : scenario_city;
-  for (size_t site = 0; site < modes.size(); ++site) {
-    city.sites[site].mode = modes[site];
+// With every site in control. A site that is local by choice would stay so.
+std::shared_ptr<const Commissioning> commission_all_sites(const ReplayModel& model, size_t thread_count) {
+  City city =
+      model.scenario_city.commissioning_city ? *model.scenario_city.commissioning_city : model.scenario_city;
+  for (size_t site = 0; site < model.modes.size(); ++site) {
+    const bool is_local =
+        model.city.sites[site].mode == SiteMode::kLocal && model.modes[site].mode != SiteMode::kMesh;
+    city.sites[site].mode = is_local ? SiteMode::kLocal : SiteMode::kMesh;
   }
   return std::make_shared<Commissioning>(commission_city(city, SiteMode::kMesh, thread_count));
 }
 
-size_t count_controlled_sites(const Commissioning& commissioning) {
-  return std::ranges::count_if(commissioning.sites, [](const SiteConfig& site) {
-    return site.mode == SiteMode::kMesh &&
-           !std::ranges::all_of(site.actuators, &ActuatorConfig::is_left_to_model);
-  });
+ReplayOutcomes run_cases(const ReplayOptions& options, const ReplayModel& model, FrameGrid grid) {
+  const std::shared_ptr<const Commissioning> commissioning = commission_all_sites(model, options.job_count);
+  ReplayOutcomes outcomes{.grid = grid};
+  for (size_t index = 0; const SiteConfig& site : commissioning->sites) {
+    const bool is_commandable = site.mode == SiteMode::kMesh &&
+                                !std::ranges::all_of(site.actuators, &ActuatorConfig::is_left_to_model);
+    outcomes.commandable_site_count += is_commandable ? 1 : 0;
+    outcomes.controlled_site_count += model.modes[index++].mode == SiteMode::kMesh && is_commandable ? 1 : 0;
+  }
+  std::vector<ProcessJob> jobs;
+  for (uint32_t index = 0; index < options.seed_count; ++index) {
+    const auto compute_result = [&, index] {
+      City city = model.city;
+      city.scenario.seed += index;
+      return nlohmann::json(simulate_controllers(city, commissioning, index == 0 ? grid : FrameGrid()));
+    };
+    jobs.push_back({fmt::format("mesh.{}", model.city.scenario.seed + index), compute_result});
+  }
+  jobs.push_back({"operated", [&] {
+                    return nlohmann::json(
+                        simulate_settings(model.city, model.operated_settings, grid, model.levels));
+                  }});
+  jobs.push_back({"passive", [&] {
+                    return nlohmann::json(simulate_settings(model.city, model.passive_settings, grid, {}));
+                  }});
+  const std::vector<nlohmann::json> results =
+      run_process_jobs(jobs, options.job_count, options.shows_progress);
+  std::transform(results.begin(), results.end() - 2, std::back_inserter(outcomes.mesh),
+                 [](const nlohmann::json& result) { return result.get<ReplayOutcome>(); });
+  outcomes.operated = {results.rbegin()[1].get<ReplayOutcome>()};
+  outcomes.passive = {results.back().get<ReplayOutcome>()};
+  return outcomes;
 }
-
-// Simulates each distinct case once.
-class CaseRunner {
- public:
-  CaseRunner(const ReplayOptions& options, const ReplayModel& model, FrameGrid grid)
-      : options_(options), model_(model), outcomes_{.grid = grid} {}
-
-  ReplayOutcomes run_cases() {
-    std::vector<SiteMode> operated_modes;
-    std::vector<SiteMode> mesh_modes;
-    for (size_t index = 0; const Site& site : model_.city.sites) {
-      const std::optional<SiteMode> mode = model_.modes[index++].mode;
-      // A site that is local by choice would stay so.
-      mesh_modes.push_back(site.mode == SiteMode::kLocal && mode != SiteMode::kMesh ? SiteMode::kLocal
-                                                                                    : SiteMode::kMesh);
-      // Only a site with actuators logs its mode. If it has logged none, it has moved nothing.
-      operated_modes.push_back(mode.value_or(site.actuators.empty() ? mesh_modes.back() : SiteMode::kShadow));
-    }
-    const auto mesh = commission_in_modes(model_.scenario_city, mesh_modes, options_.job_count);
-    const auto operated = operated_modes == mesh_modes
-                              ? mesh
-                              : commission_in_modes(model_.scenario_city, operated_modes, options_.job_count);
-    outcomes_.commandable_site_count = count_controlled_sites(*mesh);
-    outcomes_.controlled_site_count = count_controlled_sites(*operated);
-    const bool is_passive = outcomes_.controlled_site_count == 0;
-    add_jobs("mesh", mesh, operated == mesh, outcomes_.mesh);
-    if (!is_passive && operated != mesh) {
-      add_jobs("operated", operated, true, outcomes_.operated);
-    }
-    add_jobs("passive", nullptr, is_passive, outcomes_.passive);
-    for (size_t index = 0; const nlohmann::json& result :
-                           run_process_jobs(jobs_, options_.job_count, options_.shows_progress)) {
-      destinations_[index++]->push_back(result);
-    }
-    if (outcomes_.operated.empty()) {
-      outcomes_.operated = is_passive ? outcomes_.passive : outcomes_.mesh;
-    }
-    return std::move(outcomes_);
-  }
-
- private:
-  void add_jobs(const char* name, const std::shared_ptr<const Commissioning>& commissioning, bool is_fitted,
-                std::vector<ReplayOutcome>& destination) {
-    for (uint32_t index = 0; index < (commissioning ? options_.seed_count : 1); ++index) {
-      const auto compute_result = [=, this] {
-        City city = model_.city;
-        city.scenario.seed += index;
-        return nlohmann::json(
-            simulate_period(city, commissioning, index == 0 ? outcomes_.grid : FrameGrid(),
-                            index == 0 && is_fitted ? model_.levels : std::span<const LevelSample>()));
-      };
-      jobs_.push_back({fmt::format("{}.{}", name, model_.city.scenario.seed + index), compute_result});
-      destinations_.push_back(&destination);
-    }
-  }
-
-  const ReplayOptions& options_;
-  const ReplayModel& model_;
-  ReplayOutcomes outcomes_;
-  std::vector<ProcessJob> jobs_;
-  std::vector<std::vector<ReplayOutcome>*> destinations_;  // By job.
-};
 
 }  // namespace
 
@@ -133,7 +100,7 @@ PageJson replay_period(const ReplayOptions& options) {
   const FileDescriptor lock = lock_output_directory(options.output_directory);
   refuse_earlier_files(options);
   const ReplayOutcomes outcomes =
-      CaseRunner(options, model, make_frame_grid(period.duration_ms, model.city.sites.size())).run_cases();
+      run_cases(options, model, make_frame_grid(period.duration_ms, model.city.sites.size()));
   PageJson replay = describe_replay(period, model, outcomes);
   write_text_file(options.output_directory / kReplayJsonName,
                   replay.dump(2, ' ', false, PageJson::error_handler_t::replace) + "\n");

@@ -13,7 +13,7 @@
 namespace stormmesh {
 namespace {
 
-constexpr int kReplayFormatVersion = 1;
+constexpr int kReplayFormatVersion = 2;
 
 std::string format_m3(double volume_ml) {
   return fmt::format("{} m3", fmt::group_digits(std::llround(std::abs(volume_ml) / 1e6)));
@@ -108,8 +108,6 @@ PageJson describe_sites(const ReplayModel& model, const ReplayOutcome& operated)
         {{"name", model.city.sites[site].name},
          {"mode", mode.mode ? PageJson(list_enumerator_names(*mode.mode).at(static_cast<size_t>(*mode.mode)))
                             : PageJson()},
-         {"has_changed_mode", mode.has_changed},
-         {"has_order", mode.has_order},
          {"has_interruption", mode.has_interruption},
          {"fit", describe_fit(fits[site])}});
   }

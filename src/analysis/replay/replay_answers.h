@@ -10,11 +10,11 @@
 
 namespace stormmesh {
 
-// Each has an outcome for each seed. The first of each has peaks, and that of `operated` has the sampled
-// depths.
+// `mesh` has an outcome for each seed, and the others one. The first of each has peaks, and that of
+// `operated` has the sampled depths.
 struct ReplayOutcomes {
   std::vector<ReplayOutcome> passive;
-  std::vector<ReplayOutcome> operated;  // With each site in its recorded mode.
+  std::vector<ReplayOutcome> operated;  // With the recorded settings.
   std::vector<ReplayOutcome> mesh;      // With every site in control.
   FrameGrid grid;
   size_t commandable_site_count = 0;  // Under `mesh`.

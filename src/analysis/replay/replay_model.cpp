@@ -81,6 +81,37 @@ std::vector<RainInterval> list_wet_intervals(const Model& model, int64_t duratio
   return intervals.empty() ? std::vector<RainInterval>{{0, duration_ms}} : intervals;
 }
 
+// A stuck or locked gate stands where control had put it, so without control it would stand elsewhere.
+ActuatorSetting remove_control(ActuatorSetting setting, bool is_pump) {
+  const bool is_kept =
+      setting.cause == SettingCause::kOverride || (setting.cause == SettingCause::kImmobile && is_pump);
+  return is_kept ? setting : ActuatorSetting{setting.time_ms, setting.actuator};
+}
+
+void transfer_settings(const RecordedPeriod& period, ReplayModel& model) {
+  const City& city = model.city;
+  std::vector<Link> links;  // By actuator.
+  for (const Site& site : city.sites) {
+    for (const DrivenLink& actuator : site.actuators) {
+      links.push_back(city.model.links[actuator.link]);
+    }
+  }
+  const NameIndex names(links);
+  for (const RecordedSite& site : period.sites) {
+    for (ActuatorSetting setting : site.history.settings) {
+      if (const std::optional<uint32_t> index = names.find_index(site.actuator_names[setting.actuator])) {
+        setting.actuator = *index;
+        model.operated_settings.push_back(setting);
+      }
+    }
+  }
+  std::ranges::stable_sort(model.operated_settings, {}, &ActuatorSetting::time_ms);
+  for (const ActuatorSetting& setting : model.operated_settings) {
+    model.passive_settings.push_back(
+        remove_control(setting, links[setting.actuator].kind == LinkKind::kPump));
+  }
+}
+
 }  // namespace
 
 ReplayModel make_replay_model(const Deployment& deployment, const std::filesystem::path& scenario_path,
@@ -96,7 +127,8 @@ ReplayModel make_replay_model(const Deployment& deployment, const std::filesyste
   const int64_t end_ms = kRainHistoryMs + period.duration_ms;
   City history = cut_time_window(
       model.scenario_city, history_start_s - compute_utc_start_s(model.scenario_city), end_ms / 1000, 0);
-  RainTransfer transfer = transfer_recorded_rain(gauge_records, history.model);
+  RainTransfer transfer =
+      transfer_recorded_rain(gauge_records, history.scenario.sensors.rain_tip_mm, history.model);
   for (size_t index = 0; index < model.gauges.size(); ++index) {
     model.gauges[index].depth_mm = transfer.depths_mm[index];
     model.gauges[index].gap_ms = transfer.gap_durations_ms[index];
@@ -122,6 +154,7 @@ ReplayModel make_replay_model(const Deployment& deployment, const std::filesyste
       model.modes[site_indices[site]] = find_operated_mode(period.sites[site], wet_intervals);
     }
   }
+  transfer_settings(period, model);
   model.levels = std::move(period.levels);
   for (LevelSample& sample : model.levels) {
     sample.site = site_indices.at(sample.site);

@@ -1,5 +1,5 @@
 // A deployment's model on the dates of a recorded period, with the recorded rain and the sites' recorded
-// modes.
+// settings.
 #pragma once
 
 #include <filesystem>
@@ -25,7 +25,10 @@ struct ReplayModel {
   std::vector<std::string> unmeasured_gauges;
   std::vector<std::string> expired_series;  // The time series in use that do not cover the period.
   std::vector<OperatedMode> modes;          // By the city's site.
-  std::vector<LevelSample> levels;          // With the city's site indices.
+  // By time. They number the actuators through all of the city's sites.
+  std::vector<ActuatorSetting> operated_settings;
+  std::vector<ActuatorSetting> passive_settings;  // Those that would have held without control too.
+  std::vector<LevelSample> levels;                // With the city's site indices.
 };
 
 // `scenario_path` is empty for the one that was last applied. Throws InputError if no gauge has recorded rain

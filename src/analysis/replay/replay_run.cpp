@@ -3,25 +3,72 @@
 #include <cmath>
 
 #include "platform/support/temporary_directory.h"
+#include "simulation/harness/plant_recorder.h"
 #include "simulation/simulator/simulation.h"
 
 namespace stormmesh {
+namespace {
 
-ReplayOutcome simulate_period(const City& city, std::shared_ptr<const Commissioning> commissioning,
-                              FrameGrid grid, std::span<const LevelSample> samples) {
-  const TemporaryDirectory directory;
-  const RunOptions options{.output_directory = directory.get_path(),
-                           .policy = commissioning ? Policy::kMesh : Policy::kPassive};
-  Simulation simulation(city, options, std::move(commissioning));
-  const Plant& plant = simulation.get_plant();
+// Takes the place of the controllers. The PLC's level switches still protect a model whose level differs from
+// the real one, and the setting returns once they have cleared.
+class SettingPlayer {
+ public:
+  SettingPlayer(Plant& plant, std::span<const ActuatorSetting> settings)
+      : plant_(plant), pending_settings_(settings), settings_(plant.get_actuators().get_drives().size()) {}
+
+  void issue_commands() {
+    const int64_t time_ms = plant_.get_time_ms();
+    for (; !pending_settings_.empty() &&
+           pending_settings_.front().time_ms + kReplayLeadMs < time_ms + kSamplePeriod.count() / 2;
+         pending_settings_ = pending_settings_.subspan(1)) {
+      settings_.at(pending_settings_.front().actuator) = pending_settings_.front();
+    }
+    const Actuators& actuators = plant_.get_actuators();
+    for (uint32_t index = 0; index < settings_.size(); ++index) {
+      const ActuatorSetting& setting = settings_[index];
+      const Actuators::Drive& drive = actuators.get_drives()[index];
+      if (drive.is_driven) {
+        plant_.record_heartbeat(drive.site);
+      }
+      if (setting.position == (drive.is_driven ? std::optional(drive.target) : std::nullopt) ||
+          (setting.cause != SettingCause::kImmobile &&
+           is_opposed(setting, actuators.get_readings()[drive.reading].level_switch))) {
+        continue;
+      }
+      plant_.apply_command(
+          drive.site,
+          {.key = {1, ++sequence_},
+           .sample_time_ms = time_ms,
+           .not_after_ms = time_ms,
+           .value = setting.position.value_or(drive.target),
+           .actuator_index = static_cast<uint8_t>(index - actuators.get_site_actuators(drive.site).front()),
+           .reason = setting.position ? Reason::kLocal : Reason::kHardware},
+          time_ms);
+    }
+  }
+
+ private:
+  static bool is_opposed(const ActuatorSetting& setting, LevelSwitch level_switch) {
+    return (level_switch == LevelSwitch::kFloat && setting.position.value_or(1) < 1) ||
+           (level_switch == LevelSwitch::kCutOut && setting.position.value_or(0) > 0);
+  }
+
+  Plant& plant_;
+  std::span<const ActuatorSetting> pending_settings_;
+  std::vector<ActuatorSetting> settings_;  // By actuator.
+  uint32_t sequence_ = 0;
+};
+
+ReplayOutcome observe_period(const City& city, const Plant& plant, const auto& run_step, FrameGrid grid,
+                             std::span<const LevelSample> samples) {
   while (plant.get_time_ms() < kReplayLeadMs) {
-    simulation.step();
+    run_step();
   }
   const std::span<const int64_t> outflows_ml = plant.get_hydraulics().get_node_outflows_ml();
   const NodeDepths depths_m = plant.get_hydraulics().get_node_depths_m();
   ReplayOutcome outcome{.outflows_ml = {outflows_ml.begin(), outflows_ml.end()},
                         .peak_depths_mm = std::vector<int32_t>(city.sites.size() * grid.frame_count)};
-  while (!simulation.is_finished()) {
+  while (!plant.is_finished()) {
     const int64_t time_ms = plant.get_time_ms() - kReplayLeadMs;
     for (; !samples.empty() && samples.front().time_ms < time_ms + kSamplePeriod.count();
          samples = samples.subspan(1)) {
@@ -31,12 +78,36 @@ ReplayOutcome simulate_period(const City& city, std::shared_ptr<const Commission
       int32_t& peak_mm = outcome.peak_depths_mm[grid.find_value_index(site, time_ms)];
       peak_mm = std::max(peak_mm, static_cast<int32_t>(1000 * depths_m[city.sites[site].node]));
     }
-    simulation.step();
+    run_step();
   }
   std::ranges::transform(plant.get_hydraulics().get_node_outflows_ml(), outcome.outflows_ml,
                          outcome.outflows_ml.begin(), std::minus());
   outcome.final_storage_ml = plant.get_hydraulics().compute_ledger().storage_ml;
   return outcome;
+}
+
+}  // namespace
+
+ReplayOutcome simulate_controllers(const City& city, std::shared_ptr<const Commissioning> commissioning,
+                                   FrameGrid grid) {
+  const TemporaryDirectory directory;
+  Simulation simulation(city, {.output_directory = directory.get_path(), .policy = Policy::kMesh},
+                        std::move(commissioning));
+  return observe_period(city, simulation.get_plant(), [&] { simulation.step(); }, grid, {});
+}
+
+ReplayOutcome simulate_settings(const City& city, std::span<const ActuatorSetting> settings, FrameGrid grid,
+                                std::span<const LevelSample> samples) {
+  const std::unique_ptr<Plant> plant = make_plant(city, {}, {});
+  plant->omit_site_rows();
+  plant->warm_up();
+  SettingPlayer player(*plant, settings);
+  const auto run_step = [&] {
+    player.issue_commands();
+    plant->advance();
+    plant->take_evidence();
+  };
+  return observe_period(city, *plant, run_step, grid, samples);
 }
 
 }  // namespace stormmesh

@@ -1,4 +1,4 @@
-// One simulation of a recorded period, which starts a day early to meet it in the right state.
+// One simulation of a recorded period.
 #pragma once
 
 #include <cstdint>
@@ -12,8 +12,6 @@
 #include "model/commissioning/commissioning.h"
 
 namespace stormmesh {
-
-inline constexpr int64_t kReplayLeadMs = 24 * 3'600'000;
 
 // Equal parts of the period, for its charts.
 struct FrameGrid {
@@ -35,9 +33,12 @@ struct ReplayOutcome {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplayOutcome, outflows_ml, final_storage_ml, peak_depths_mm,
                                    sampled_depths_m)
 
-// `city` starts kReplayLeadMs before the period, and `commissioning` is null for `passive`. The `samples`
-// ascend, and have the city's site indices. With an empty `grid`, no peaks are kept.
-ReplayOutcome simulate_period(const City& city, std::shared_ptr<const Commissioning> commissioning,
-                              FrameGrid grid, std::span<const LevelSample> samples);
+// `city` starts kReplayLeadMs before the period. The `samples` ascend, and have the city's site indices. With
+// an empty `grid`, no peaks are kept.
+ReplayOutcome simulate_controllers(const City& city, std::shared_ptr<const Commissioning> commissioning,
+                                   FrameGrid grid);
+// Without controllers. The `settings` ascend, and number the actuators through all of the city's sites.
+ReplayOutcome simulate_settings(const City& city, std::span<const ActuatorSetting> settings, FrameGrid grid,
+                                std::span<const LevelSample> samples);
 
 }  // namespace stormmesh

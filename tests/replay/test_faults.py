@@ -1,0 +1,95 @@
+"""`stormmesh replay` of the stores of simulated runs, whose true spills are known under any fault."""
+
+import calendar
+import contextlib
+import json
+import re
+import shutil
+import sqlite3
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+from cluster.conftest import run_program  # noqa: E402
+from deployment.conftest import GATE_SITES, pilot, replace_text  # noqa: E402, F401
+
+DURATION_H = 4
+
+
+def format_fault(kind, start_s, duration_s, sites=GATE_SITES):
+    return (f'[[fault]]\nkind = "{kind}"\nstart_s = {start_s}\nduration_s = {duration_s}\n'
+            + (f"sites = {json.dumps(sites)}\n" if sites else ""))
+
+
+def format_orders(action, time_s, settings=""):
+    return "".join(f'[[operator]]\naction = "{action}"\ntime_s = {time_s}\nasset = "G_{site}"\nby = "alice"\n'
+                   + settings for site in GATE_SITES)
+
+
+def simulate_spill_ml(directory, policy):
+    result = run_program("run", directory / "shower.toml", "--duration-h", DURATION_H, "--policy", policy,
+                         "--out", directory / policy)
+    assert result.returncode == 0, result.stdout + result.stderr
+    return json.loads((directory / policy / "summary.json").read_text())["water"]["river_spill_ml"]
+
+
+def replay_run(pilot, tables):  # noqa: F811
+    """Returns replay.json, and the true spills with and without control."""
+    pilot.commission()
+    with open(pilot.path / "shower.toml", "a") as scenario:
+        scenario.write(tables)
+    spills_ml = [simulate_spill_ml(pilot.path, policy) for policy in ("mesh", "passive")]
+    shutil.copy(pilot.path / "mesh/historian.sqlite", pilot.deployment)
+    deployment_id = pilot.read_config("historian")["program"]["deployment_id"]
+    with contextlib.closing(sqlite3.connect(pilot.deployment / "historian.sqlite")) as database, database:
+        database.execute("UPDATE store_state SET deployment_id = ?", [deployment_id])
+    date = re.search(r"^START_DATE\s+(\S+)", (pilot.path / "city.inp").read_text(), re.MULTILINE)[1]
+    start_s = calendar.timegm(time.strptime(date, "%m/%d/%Y"))
+    replace_text(pilot.deployment / "deployment.toml", r"start_unix_s = \d+", f"start_unix_s = {start_s}")
+    start, end = (time.strftime("%FT%TZ", time.gmtime(start_s + 3600 * hour)) for hour in (0, DURATION_H))
+    pilot.run_command("replay", "--from", start, "--to", end, "--seeds", 1, "--jobs", 1,
+                      "--out", pilot.path / "replay")
+    return json.loads((pilot.path / "replay/replay.json").read_text()), *spills_ml
+
+
+def list_qualifications(replay):
+    return [entry["kind"] for entry in replay["qualifications"]]
+
+
+CASES = {
+    "no_fault": "",
+    "stuck_open": format_fault("actuator_stuck", 0, 20000),
+    "stuck_while_throttled": format_fault("actuator_stuck", 2700, 5400),
+    "plc_outage": format_fault("plc_outage", 3600, 20000),
+    "short_plc_outage": format_fault("plc_outage", 4200, 600),
+    "dead_for_good": format_fault("power_loss", 4200, 20000),
+    "dead_for_a_while": format_fault("power_loss", 4200, 900),
+    "pause": format_fault("pause", 4200, 300),
+    "plant_pause": format_fault("plant_pause", 4200, 300, sites=None),
+    "partition": format_fault("partition", 3600, 1800, sites=["N3", "N7"]),
+    "dead_sensor": format_fault("sensor_zero", 3600, 3600),
+    "lockout": format_orders("lockout", 300) + format_orders("release", 5400),
+    "override": format_orders("override", 600, "setting = 0.1\nfor_s = 7200\n"),
+}
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_the_saving_follows_what_happened(pilot, name):  # noqa: F811
+    # The gauges stand at sites that no fault hits, so that the rain is known.
+    pilot.edit_sites(r"^([^,]*),", r"\1,,")
+    pilot.edit_sites("^node,,", "node,rain_gauge,")
+    pilot.edit_sites("^N4,,", "N4,RG3,")
+    pilot.edit_sites("^N8,,", "N8,RG1,")
+    replay, true_ml, true_passive_ml = replay_run(pilot, CASES[name])
+    operated_ml, passive_ml = (replay["cases"][case]["river_spill_ml"] for case in ("operated", "passive"))
+    assert operated_ml == pytest.approx(true_ml, rel=0.01)
+    assert passive_ml - operated_ml == pytest.approx(true_passive_ml - true_ml, abs=0.005 * true_passive_ml)
+    assert ("interruption" in list_qualifications(replay)) == ("[[fault]]" in CASES[name])
+
+
+def test_dry_weather_before_a_plc_fails_is_no_gap_in_the_rain(pilot):  # noqa: F811
+    fault = format_fault("plc_outage", 3600 * DURATION_H - 120, 3600)
+    assert "rain_gap" not in list_qualifications(replay_run(pilot, fault)[0])
