@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import subprocess
+import sys
 from concurrent.futures import BrokenExecutor, ThreadPoolExecutor
 
 import pytest
@@ -139,6 +140,32 @@ def test_a_killed_job_runs_again_in_its_output_directory_and_replaces_no_earlier
     assert summary == json.loads((tmp_path / "run/summary.json").read_text())
     with pytest.raises(stormmesh.InputError, match="holds another run"):
         stormmesh.run_batch([job])
+
+
+# The first process ends as soon as it has forked its worker, which waits for that before its initializer.
+ORPHANED_WORKER_SCRIPT = """
+import os, time
+from stormmesh import batch
+
+def wait_for_adoption():
+    while os.getppid() == parent_pid:
+        time.sleep(0.01)
+
+parent_pid = os.getpid()
+os.register_at_fork(after_in_parent=lambda: os._exit(0), after_in_child=wait_for_adoption)
+list(batch.iterate_results([int], process_count=1))
+"""
+
+
+def test_a_worker_whose_parent_died_before_it_started_ends():
+    with subprocess.Popen([sys.executable, "-B", "-c", ORPHANED_WORKER_SCRIPT], stdout=subprocess.PIPE,
+                          start_new_session=True) as process:
+        try:
+            process.communicate(timeout=300)  # The worker holds the pipe open.
+        except subprocess.TimeoutExpired:
+            os.killpg(process.pid, signal.SIGKILL)
+            raise
+    assert process.returncode == 0
 
 
 def test_a_job_that_always_kills_its_worker_fails_the_batch():

@@ -1,6 +1,7 @@
 """`python3 -m stormmesh.siting`."""
 import dataclasses
 import json
+import random
 import re
 import signal
 import subprocess
@@ -158,6 +159,9 @@ class FakeEvaluator:
     def evaluate_sets(self, purpose, gate_sets, storms):
         return [{storm: self.predict_outcome(gates, storm) for storm in storms} for gates in gate_sets]
 
+    def evaluate_runs(self, purpose, runs, storms):
+        return self.evaluate_sets(purpose, [gates for gates, _ in runs], storms)
+
     def predict_outcome(self, gates, storm):
         pipes = {gate.pipe for gate in gates or ()}
         river_m3 = 1000 + 100 * storm.depth_mm - 500 * ("A-lower" in pipes) - 200 * ("B-lower" in pipes)
@@ -205,6 +209,39 @@ def test_no_plan_has_a_gate_that_adds_nothing_beside_the_others(scenario):
 
     search = Search(_core.City(scenario, None, 48, []), SharedEvaluator(None), 10, 1)
     assert [gate.pipe for gate in search.find_plans([2])[-1].gates] == ["A-lower"]
+
+
+class NoisyEvaluator:
+    """Each set of gates and each seed has its own draw, with a standard deviation of 250 m3."""
+
+    def __init__(self, search_index, gains_m3):
+        self.search_index = search_index
+        self.gains_m3 = gains_m3
+
+    def evaluate_sets(self, purpose, gate_sets, storms):
+        return self.evaluate_runs(purpose, [(gates, 0) for gates in gate_sets], storms)
+
+    def evaluate_runs(self, purpose, runs, storms):
+        return [{storm: self.predict_outcome(run, storm) for storm in storms} for run in runs]
+
+    def predict_outcome(self, run, storm):
+        if run[0] is None:
+            return make_outcome(150_000, {})
+        noise_m3 = random.Random(repr((self.search_index, run, storm))).gauss(0, 250)
+        return make_outcome(70_000 + noise_m3 - sum(self.gains_m3.get(gate.pipe, 0) for gate in run[0]), {})
+
+
+@pytest.mark.parametrize("useful_count", [0, 5])
+def test_gains_as_large_as_the_scatter_are_found_and_noise_is_not_reported(scenario, useful_count):
+    gains_m3 = {f"P{index}": 400 for index in range(useful_count)}
+    pipes = []
+    for search_index in range(20):
+        search = Search(_core.City(scenario, None, 6, []), NoisyEvaluator(search_index, gains_m3), 10, 1, 0)
+        search.free_volumes_m3 = {Gate(f"P{index}", f"N{index}"): 1 for index in range(20)}
+        pipes += [gate.pipe for gate in search.find_plans([5])[-1].gates]
+    # Of the 100 gates that were asked for.
+    assert sum(pipe not in gains_m3 for pipe in pipes) <= 1
+    assert sum(pipe in gains_m3 for pipe in pipes) >= 16 * useful_count
 
 
 def test_a_trial_knows_which_of_its_gates_moved(scenario):

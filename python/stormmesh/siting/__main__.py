@@ -16,7 +16,8 @@ from .._core import InputError
 from .dask_executor import DaskExecutor
 from .evaluator import Evaluator
 from .page import format_page
-from .results import describe_search, format_candidates_csv, format_scenario, tabulate_plans
+from .results import (describe_scatter, describe_search, format_candidates_csv, format_gain, format_scenario,
+                      tabulate_plans)
 from .search import Search
 from .trials import Study, add_gates, find_record_s
 
@@ -126,6 +127,9 @@ def run_search(arguments: argparse.Namespace) -> None:
     table = tabulate_plans(result)
     widths = [max(map(len, column)) for column in zip(*table)]
     print("\n".join("  ".join(map(str.rjust, row, widths)) for row in table))
+    print(describe_scatter(result))
+    for gate in result["plans"][-1]["gates"]:
+        print(f"The gate on {gate['pipe']} saves, in m3, {format_gain(gate)}")
     for row in result["plans"]:
         if row["violation_count"] > 0:
             print(f"warning: the runs with {len(row['gates'])} new gates broke a promise "

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from ..batch import iterate_results, time_call
-from .trials import GateSet, Outcome, Storm, Study, simulate_storms
+from .trials import GateSet, Outcome, Run, Storm, Study, simulate_storms
 
 # A set of gates is commissioned once for each task, so its storms are split up only to reach this many tasks.
 MIN_TASK_COUNT = 10
@@ -20,6 +20,11 @@ MIN_TASK_COUNT = 10
 MAX_STORM_S = 14 * 86_400
 MIN_RECORD_SPEED = 2500
 MAX_THREAD_COUNT = 8  # Of one run. More gain little on 2,400 sites.
+
+
+def format_run_key(run: Run) -> str:
+    gates, seed_index = run
+    return json.dumps(run if seed_index else gates)
 
 
 class Evaluator:
@@ -37,28 +42,33 @@ class Evaluator:
 
     def evaluate_sets(self, purpose: str, gate_sets: Sequence[GateSet],
                       storms: Sequence[Storm]) -> list[dict[Storm, Outcome]]:
-        """Returns the outcomes of each set, and simulates those that are not stored yet."""
+        """As evaluate_runs, on the study's own seed."""
+        return self.evaluate_runs(purpose, [(gates, 0) for gates in gate_sets], storms)
+
+    def evaluate_runs(self, purpose: str, runs: Sequence[Run],
+                      storms: Sequence[Storm]) -> list[dict[Storm, Outcome]]:
+        """Returns the outcomes of each run, and simulates those that are not stored yet."""
         tasks = []
-        part_count = len(storms) if len(gate_sets) < MIN_TASK_COUNT else 1
+        part_count = len(storms) if len(runs) < MIN_TASK_COUNT else 1
         longest_first = sorted(storms, key=lambda storm: -storm.duration_s)
         for part in range(part_count):
-            for gates in dict.fromkeys(gate_sets):
+            for run in dict.fromkeys(runs):
                 missing = [storm for storm in longest_first[part::part_count]
-                           if self.find_outcome(gates, storm) is None]
+                           if self.find_outcome(run, storm) is None]
                 if missing:
-                    tasks.append((gates, missing))
+                    tasks.append((run, missing))
         if tasks:
             self.run_tasks(purpose, tasks)
-        return [{storm: outcome for storm in storms if (outcome := self.find_outcome(gates, storm))}
-                for gates in gate_sets]
+        return [{storm: outcome for storm in storms if (outcome := self.find_outcome(run, storm))}
+                for run in runs]
 
-    def find_outcome(self, gates: GateSet, storm: Storm) -> Outcome | None:
+    def find_outcome(self, run: Run, storm: Storm) -> Outcome | None:
         row = self.database.execute(
             "SELECT outcome FROM summaries WHERE gates = ? AND start_s = ? AND duration_s = ?",
-            (json.dumps(gates), storm.start_s, storm.duration_s)).fetchone()
+            (format_run_key(run), storm.start_s, storm.duration_s)).fetchone()
         return Outcome(*json.loads(row[0])) if row else None
 
-    def run_tasks(self, purpose: str, tasks: list[tuple[GateSet, list[Storm]]]) -> None:
+    def run_tasks(self, purpose: str, tasks: list[tuple[Run, list[Storm]]]) -> None:
         start_s = time.monotonic()
         run_count = sum(len(storms) for _, storms in tasks)
         print(f"{purpose}: {run_count} runs", end="", file=sys.stderr, flush=True)
@@ -66,19 +76,19 @@ class Evaluator:
         core_count = 1 if self.executor else self.process_count or len(os.sched_getaffinity(0))
         thread_count = min(max(core_count // len(tasks), 1), MAX_THREAD_COUNT)
         calls: list[Callable[[], Any]] = [
-            functools.partial(time_call,
-                              functools.partial(simulate_storms, self.study, gates, storms, thread_count))
-            for gates, storms in tasks
+            functools.partial(time_call, functools.partial(simulate_storms, self.study, gates, storms,
+                                                           thread_count, seed_index))
+            for (gates, seed_index), storms in tasks
         ]
         longest_s = max(storm.duration_s for _, storms in tasks for storm in storms)
         min_timeout_s = longest_s / MIN_RECORD_SPEED if longest_s > MAX_STORM_S else 0
         for index, (outcomes, duration_s) in iterate_results(
                 calls, self.executor, process_count=self.process_count, retries_stalled_calls=True,
                 min_timeout_s=min_timeout_s):
-            gates, storms = tasks[index]
+            run, storms = tasks[index]
             with self.database:
                 self.database.executemany("INSERT INTO summaries VALUES (?, ?, ?, ?)", [
-                    (json.dumps(gates), storm.start_s, storm.duration_s, json.dumps(outcome))
+                    (format_run_key(run), storm.start_s, storm.duration_s, json.dumps(outcome))
                     for storm, outcome in zip(storms, outcomes)])
             self.worker_time_s += duration_s
         self.run_count += run_count

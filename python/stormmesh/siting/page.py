@@ -2,12 +2,12 @@
 from html import escape
 
 from .. import _core
-from .results import Row, tabulate_plans
+from .results import Row, describe_scatter, format_gain, tabulate_plans
 
 MAP_SIZE = 900
 MARGIN = 20
 PLAN_COLOURS = ["#b3261e", "#1a5fb4", "#26734d", "#7b3fa0", "#8a5a00"]
-GATE_HEADER = ["Gate", "Pipe", "Manhole", "First in plan", "Saves by itself in the search storms, m3"]
+GATE_HEADER = ["Gate", "Pipe", "Manhole", "First in plan", "Saves beside the others in the search storms, m3"]
 STYLE = """
 body { font: 15px/1.45 system-ui, sans-serif; margin: 2em auto; max-width: 62em; padding: 0 1em }
 table { border-collapse: collapse; margin: 1em 0 }
@@ -47,9 +47,10 @@ def format_page(title: str, city: _core.City, result: Row) -> str:
                for index, plan in enumerate(result["plans"][1:])}
     legend = " ".join(f'<b style="color: {colour}">&#9679; added for {count} gates</b>'
                       for count, colour in colours.items())
+    gains = {gate["pipe"]: format_gain(gate) for plan in result["plans"] for gate in plan["gates"]}
     gate_rows = [[
         str(number), gate["pipe"], gate["node"],
-        str(gate["first_plan"]), f"{gate['saved_m3']:,.0f}"
+        str(gate["first_plan"]), gains[gate["pipe"]]
     ] for number, gate in enumerate(gates, 1)]
     harm_rows = [[row["pipe"], row["harm"]] for row in result["candidates"] if row["harm"]]
     return f"""<!doctype html>
@@ -61,6 +62,7 @@ The first row controls only the existing equipment.
 Unseen storms could reject a gate, but did not rank the gates.
 Harm is judged in each storm of the whole record, and in one unbroken run of it.</p>
 {format_table(tabulate_plans(result))}
+<p>{describe_scatter(result)}</p>
 <h2>Map</h2><p>{legend}</p>
 {draw_map(city, gates, colours)}
 {format_table([GATE_HEADER, *gate_rows])}

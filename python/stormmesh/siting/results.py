@@ -10,11 +10,12 @@ from pathlib import Path
 from typing import Any
 
 from .. import _core
+from .gains import Gain
 from .scoring import Outcomes, compute_spill_m3
 from .search import Plan, Search
 from .trials import HOUR_S, Storm, Study
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 Row = dict[str, Any]
 
 
@@ -31,6 +32,11 @@ def describe_savings(outcomes: Outcomes, passive: Outcomes, storms: Collection[S
     return row
 
 
+def describe_gain(gain: Gain) -> Row:
+    return {"saved_m3": round(gain.saved_m3, 1), "standard_error_m3": round(gain.standard_error_m3, 1),
+            "seed_count": gain.seed_count}
+
+
 def describe_search(city: _core.City, search: Search, plans: list[Plan]) -> Row:
     """Returns the contents of siting.json."""
     def describe_plan(plan: Plan) -> Row:
@@ -39,7 +45,7 @@ def describe_search(city: _core.City, search: Search, plans: list[Plan]) -> Row:
         verdict, record = confirmation.verdict, search.record
         return {
             "requested_gate_count": plan.requested_count,
-            "gates": [gate._asdict() for gate in plan.gates],
+            "gates": [gate._asdict() | describe_gain(plan.gains[gate]) for gate in plan.gates],
             "harm": confirmation.storm_harm if verdict["status"] == "none" else verdict["text"],
             "verdict": verdict,
             "violation_count": sum(outcome.count_violations()
@@ -54,7 +60,7 @@ def describe_search(city: _core.City, search: Search, plans: list[Plan]) -> Row:
         **gate._asdict(),
         "first_plan": next((plan.requested_count for plan in plans if gate in plan.gates), None),
         "free_volume_m3": round(search.free_volumes_m3[gate], 1),
-        "saved_m3": round(effect.saved_m3, 1),
+        **describe_gain(effect.gain),
         "harm": effect.harm
     } for gate, effect in search.effects.items()]
     candidates.sort(key=lambda row: (row["first_plan"] or float("inf"), -row["saved_m3"]))
@@ -66,6 +72,7 @@ def describe_search(city: _core.City, search: Search, plans: list[Plan]) -> Row:
         "is_searched": storm in search.search_storms
     } for storm in search.storms]
     return {"format_version": FORMAT_VERSION, "record_h": round(search.record.duration_s / HOUR_S, 2),
+            "scatter_m3": round(search.scatter_m3, 1),
             "plans": [describe_plan(plan) for plan in plans], "candidates": candidates, "storms": storms}
 
 
@@ -86,10 +93,20 @@ def tabulate_plans(result: Row) -> list[list[str]]:
     ] for plan in result["plans"])]
 
 
+def format_gain(gate: Row) -> str:
+    return f"{gate['saved_m3']:,.0f} +- {gate['standard_error_m3']:,.0f} in {gate['seed_count']} seeds"
+
+
+def describe_scatter(result: Row) -> str:
+    return ("The table has one run of each plan. Two runs of the search storms differ by a standard "
+            f"deviation of {result['scatter_m3']:,.0f} m3.")
+
+
 def format_candidates_csv(result: Row) -> str:
     text = io.StringIO()
     writer = csv.writer(text, lineterminator="\n")
-    writer.writerow(["pipe", "node", "first_plan", "free_volume_m3", "saved_m3", "harm"])
+    writer.writerow(["pipe", "node", "first_plan", "free_volume_m3", "saved_m3", "standard_error_m3",
+                     "seed_count", "harm"])
     for row in result["candidates"]:
         # The apostrophe keeps a spreadsheet from evaluating a name.
         writer.writerow(f"'{cell}" if isinstance(cell, str) and cell[0] in "=+-@" else cell

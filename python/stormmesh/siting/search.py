@@ -3,12 +3,14 @@
 journal/siting-search.md has the alternatives and their costs.
 """
 import itertools
+import math
 import random
 from typing import NamedTuple
 
 from .. import _core
 from ..harm import Verdict, judge_summaries
 from .evaluator import Evaluator
+from .gains import FIRST_CONFIRMATION_SEED, MAX_SEED_COUNT, RANKING_SEED_COUNT, Gain, GainMeter
 from .scoring import (NEGLIGIBLE_M3, Outcomes, compute_spill_m3, describe_idle_gates, find_storm_harm,
                       list_harms, select_own_harms)
 from .trials import HOUR_S, Gate, GateSet, Outcome, Storm, find_record_s, split_storms
@@ -16,6 +18,8 @@ from .trials import HOUR_S, Gate, GateSet, Outcome, Storm, find_record_s, split_
 # Both counts leave few workers idle in the last wave of tasks, for most numbers of workers up to 16.
 POOL_SIZE = 30  # The pipes that are tried singly in one round.
 COMBINATION_COUNT = 15  # The combinations of the best of them that are tried next.
+SCATTER_FACTOR = 3  # One run decides a difference of this many standard deviations.
+INSIGNIFICANT = "its gain beside the other gates is not significant"
 
 
 class Trial(NamedTuple):
@@ -28,6 +32,7 @@ class Plan(NamedTuple):
     requested_count: int
     gates: tuple[Gate, ...]  # In the order of their choice.
     outcomes: Outcomes  # Of every storm of the run.
+    gains: dict[Gate, Gain]  # Of each gate beside the others of the step that confirmed it.
 
 
 class Confirmation(NamedTuple):
@@ -40,7 +45,7 @@ class Confirmation(NamedTuple):
 
 class Effect(NamedTuple):
     """What a pipe did when it was last added, by itself, to the gates chosen until then."""
-    saved_m3: float
+    gain: Gain
     harm: str | None
 
 
@@ -79,10 +84,12 @@ class Search:
             Gate(pipe, node): volume_m3 for storm in self.search_storms[:1] for pipe, node, volume_m3
             in city.rank_gate_candidates(self.passive[storm].peak_depths_m, candidate_count)}
         self.effects: dict[Gate, Effect] = {}
+        self.meter = GainMeter(evaluator, self.search_storms, self.passive)
+        self.scatter_m3 = self.meter.scatter_m3
 
     def find_plans(self, gate_counts: list[int]) -> list[Plan]:
         """Each plan extends the one before. It is smaller than its count if no more gates help."""
-        plans = [Plan(0, (), {storm: self.ungated[storm] for storm in self.storms})]
+        plans = [Plan(0, (), {storm: self.ungated[storm] for storm in self.storms}, {})]
         for count in sorted(set(gate_counts)):
             plan = plans[-1]._replace(requested_count=count)
             while len(plan.gates) < count and (pool := self.list_pool(plan)):
@@ -96,7 +103,8 @@ class Search:
 
     def is_rejected(self, gate: Gate) -> bool:
         effect = self.effects.get(gate)
-        return effect is not None and (effect.harm is not None or effect.saved_m3 < NEGLIGIBLE_M3)
+        return effect is not None and (
+            effect.harm is not None or effect.gain.saved_m3 - effect.gain.standard_error_m3 < NEGLIGIBLE_M3)
 
     def find_rejection(self, outcomes: Outcomes) -> str | None:
         """Why the gates of `outcomes` are no plan, whatever they save."""
@@ -105,53 +113,71 @@ class Search:
     def run_round(self, plan: Plan, pool: list[Gate]) -> list[Trial]:
         """Returns the single pipes that help, and their best combination, with the least spill first."""
         current, *singles = self.try_additions("single pipes", plan, [(), *((gate,) for gate in pool)])
-        for gate, trial in zip(pool, singles):
-            self.effects[gate] = Effect(current.spill_m3 - trial.spill_m3, trial.harm)
-        useful = sorted(trial for trial in singles if not self.is_rejected(trial.added[0]))
+        gains = {gate: Gain(current.spill_m3 - trial.spill_m3, self.scatter_m3, 1)
+                 for gate, trial in zip(pool, singles)}
+        unclear = {gate: (tuple(sorted(plan.gates)), tuple(sorted((*plan.gates, gate))))
+                   for gate, trial in zip(pool, singles)
+                   if trial.harm is None and abs(gains[gate].saved_m3) < SCATTER_FACTOR * self.scatter_m3}
+        gains |= self.meter.measure_gains("Ranking pipes", unclear, 0, RANKING_SEED_COUNT)
+        self.effects |= {gate: Effect(gains[gate], trial.harm) for gate, trial in zip(pool, singles)}
+        useful = sorted(Trial(current.spill_m3 - gains[gate].saved_m3, (gate,), None)
+                        for gate in pool if not self.is_rejected(gate))
+        ranked = [trial.added[0] for trial in useful]
         size = min(len(useful), plan.requested_count - len(plan.gates))
-        combinations = list_combinations([trial.added[0] for trial in useful], size) if size > 1 else []
+        combinations = list_combinations(ranked, size) if size > 1 else []
+        # One run each would rank these combinations by their scatter.
+        if unclear.keys() & ranked[:size]:
+            trials = self.try_additions("the best pipes", plan, combinations[:1])
+            return [trial for trial in trials if trial.harm is None] + useful
         trials = self.try_additions("combinations", plan, combinations)
         return sorted(useful + sorted(trial for trial in trials if trial.harm is None)[:1])
 
-    def drop_redundant_gates(self, gates: tuple[Gate, ...], kept: tuple[Gate, ...]) -> dict[Gate, float]:
-        """Returns those of `gates`, but for `kept`, that can go one by one, with the m3 that each saved."""
-        dropped: dict[Gate, float] = {}
-        while len(remaining := sorted(set(gates) - dropped.keys())) > 1:
-            candidates = [gate for gate in remaining if gate not in kept]
-            gate_sets = [tuple(gate for gate in remaining if gate != left) for left in [None, *candidates]]
-            whole, *reduced = self.evaluator.evaluate_sets(f"Leaving out each of {len(remaining)} gates",
-                                                           gate_sets, self.search_storms)
-            spill_m3 = compute_spill_m3(whole, self.passive)
-            saved_m3, gate = min(((compute_spill_m3(outcomes, self.passive) - spill_m3, gate)
-                                  for gate, outcomes in zip(candidates, reduced)),
-                                 default=(NEGLIGIBLE_M3, remaining[0]))
-            if saved_m3 >= NEGLIGIBLE_M3:
-                break
-            dropped[gate] = saved_m3
-        return dropped
+    def confirm_gains(self, gates: tuple[Gate, ...], kept: tuple[Gate, ...]) -> dict[Gate, Gain]:
+        """Leaves out each of `gates` but for `kept`. Those without a significant gain go one by one, since
+        two may store the same water."""
+        remaining = sorted(gates)
+        gains: dict[Gate, Gain] = {}
+        unconfirmed = [gate for gate in remaining if gate not in kept]
+        while unconfirmed:
+            pairs = {gate: (tuple(other for other in remaining if other != gate), tuple(remaining))
+                     for gate in unconfirmed}
+            gains |= self.meter.measure_gains(f"Leaving out {len(pairs)} of {len(remaining)} gates", pairs,
+                                              FIRST_CONFIRMATION_SEED, MAX_SEED_COUNT)
+            unconfirmed = sorted((gate for gate in unconfirmed if not gains[gate].is_significant()),
+                                 key=gains.__getitem__)
+            if unconfirmed:
+                remaining.remove(unconfirmed.pop(0))
+        return gains
 
     def check_trials(self, plan: Plan, trials: list[Trial], kept: tuple[Gate, ...]) -> Plan:
         """Extends `plan` by the first trial that helps over all storms, and does no harm in the record.
 
-        Any gate that then adds nothing is dropped, unless it is in `kept`.
+        Any gate without a significant gain is dropped, unless it is in `kept`.
         """
         for trial in trials:
-            dropped = self.drop_redundant_gates(plan.gates + trial.added, kept)
+            if any(map(self.is_rejected, trial.added)):
+                continue
+            gains = self.confirm_gains(plan.gates + trial.added, kept)
+            dropped = {gate: gain for gate, gain in gains.items() if not gain.is_significant()}
             chosen = tuple(gate for gate in plan.gates + trial.added if gate not in dropped)
-            gates = tuple(sorted(chosen))
-            outcomes, = self.evaluator.evaluate_sets(f"Checking {len(gates)} gates on every storm", [gates],
-                                                     self.storms)
-            saved_m3 = (compute_spill_m3(plan.outcomes, self.passive)
-                        - compute_spill_m3(outcomes, self.passive))
-            harm = self.find_rejection(outcomes)
-            if harm is None and saved_m3 >= NEGLIGIBLE_M3:
-                harm = self.find_own_record_harm(gates)
-                if harm is None:
-                    self.effects |= {gate: Effect(gain_m3, None) for gate, gain_m3 in dropped.items()}
-                    return Plan(plan.requested_count, chosen, outcomes)
-            if len(trial.added) == 1:
-                self.effects[trial.added[0]] = Effect(saved_m3, harm)
+            reason = INSIGNIFICANT
+            if set(chosen) - set(plan.gates):
+                gates = tuple(sorted(chosen))
+                outcomes, = self.evaluator.evaluate_sets(f"Checking {len(gates)} gates on every storm",
+                                                         [gates], self.storms)
+                if not (reason := self.find_rejection(outcomes) or self.find_loss(plan.outcomes, outcomes)
+                        or self.find_own_record_harm(gates) or ""):
+                    self.effects |= {gate: Effect(gain, INSIGNIFICANT) for gate, gain in dropped.items()}
+                    return Plan(plan.requested_count, chosen, outcomes, plan.gains | gains)
+            if len(trial.added) == 1 or not set(chosen) - set(plan.gates):
+                self.effects |= {gate: Effect(gains[gate], reason) for gate in trial.added}
         return plan
+
+    def find_loss(self, before: Outcomes, after: Outcomes) -> str | None:
+        """The gain in the search storms is confirmed, so only a loss beyond one run's scatter counts."""
+        saved_m3 = compute_spill_m3(before, self.passive) - compute_spill_m3(after, self.passive)
+        margin_m3 = SCATTER_FACTOR * self.scatter_m3 * math.sqrt(len(self.storms) / len(self.search_storms))
+        return "it saves nothing over all storms" if saved_m3 + margin_m3 < NEGLIGIBLE_M3 else None
 
     def run_record_storms(self, gates: GateSet) -> Outcomes:
         return self.evaluator.evaluate_sets("Checking the later storms of the record", [gates],

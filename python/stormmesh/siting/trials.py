@@ -4,7 +4,7 @@ import functools
 import io
 import json
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 from .. import _core
@@ -14,6 +14,7 @@ HOUR_S = 3600
 DRAIN_S = 12 * HOUR_S  # A storm's run continues this long after its rain.
 LEAD_S = HOUR_S // 2  # The controllers start this long before the rain.
 WARMUP_H = 4.0
+REPEAT_SEED_MASK = 0x5EED << 32  # Keeps the seeds of repeated runs apart from those that users give.
 
 
 class Gate(NamedTuple):
@@ -45,6 +46,8 @@ class Outcome(NamedTuple):
 
 # Sorted. None stands for today's city under `passive`, and no gates for today's city under `mesh`.
 GateSet = tuple[Gate, ...] | None
+# With the index of its seed. 0 stands for the study's own.
+Run = tuple[GateSet, int]
 
 
 @dataclass(frozen=True)
@@ -88,7 +91,8 @@ def add_gates(sites_csv: str, gates: tuple[Gate, ...]) -> str:
 
 
 @functools.lru_cache(maxsize=3)
-def prepare_city(study: Study, gates: GateSet, thread_count: int = 1) -> _core.City:
+def prepare_city(study: Study, gates: GateSet, thread_count: int = 1, seed_index: int = 0) -> _core.City:
+    """Another seed has its own commissioning, since a new site also shifts the draws of the radio links."""
     if gates is None:
         city = study.load_city()
         if city.compute_input_checksum() != study.input_checksum:
@@ -96,16 +100,17 @@ def prepare_city(study: Study, gates: GateSet, thread_count: int = 1) -> _core.C
                 f"{study.scenario}: a worker's copy of this file, or of one that it names, "
                 "differs from the one that the search started with")
         return city
-    city = study.load_city(add_gates(prepare_city(study, None).format_sites_csv(), gates))
+    seed = (study.seed or 0) ^ REPEAT_SEED_MASK ^ seed_index if seed_index else study.seed
+    city = replace(study, seed=seed).load_city(add_gates(prepare_city(study, None).format_sites_csv(), gates))
     city.commission(thread_count)
     return city
 
 
 def simulate_storms(study: Study, gates: GateSet, storms: list[Storm],
-                    thread_count: int = 1) -> list[Outcome]:
+                    thread_count: int = 1, seed_index: int = 0) -> list[Outcome]:
     outcomes = []
     for storm in storms:
-        city = prepare_city(study, gates, thread_count).cut_time_window(
+        city = prepare_city(study, gates, thread_count, seed_index).cut_time_window(
             storm.start_s, storm.duration_s - storm.extra_drain_s, min(WARMUP_H, storm.start_s / HOUR_S))
         if storm.extra_drain_s:
             city = city.extend_without_rain(storm.extra_drain_s)
