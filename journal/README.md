@@ -101,6 +101,7 @@ overtaken starts with a status line that names its successor.
 ## Decisions: Orders
 
 - [orders-by-name](orders-by-name.md) (partly replaced): A lockout ends only by name, so two crews cannot free each other's actuator.
+- [final-states-from-the-site](final-states-from-the-site.md): Five order states and an epoch that rested on the store alone, or on a clock.
 - [order-outcomes](order-outcomes.md): The historian stores each order's outcome, in place of deriving it from dates.
 - [orders-in-parallel](orders-in-parallel.md): Delivering 960 lockouts in 4 minutes instead of 80.
 - [overrides-and-a-dead-gateway](overrides-and-a-dead-gateway.md): A quorum of copies lets overrides pass one dead gateway.
@@ -192,7 +193,7 @@ overtaken starts with a status line that names its successor.
 - [simulation-checkpoints](simulation-checkpoints.md): Resuming a long run from what outlasts a power cut.
 - [yearly-statistics](yearly-statistics.md): Statistics that stay right, and small, at any length of run.
 - [replay](replay.md): Estimating what control saved from a deployment's recorded rain.
-- [siting-search](siting-search.md): A greedy search for gate locations, and where noise defeats it.
+- [siting-search](siting-search.md): A greedy search for gate locations, and how it tells a gain from noise.
 - [python-module](python-module.md): A user's rule passes the guard, without a radio or a historian.
 - [equal-filling](equal-filling.md): The central rule that serves as a yardstick, under the same limit on reversals.
 - [foresight-bound](foresight-bound.md) (partly replaced): A lower bound on the spill of any control.

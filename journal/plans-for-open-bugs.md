@@ -4,13 +4,11 @@ Each plan is a design that has not been built or measured. Control has its own i
 
 ## Orders
 
-1. With two gateways and one historian, a gateway that is dead since its start refuses all overrides. A [second historian](several-historians.md) ends that.
+1. With two gateways and one historian, a gateway that is dead since its start refuses all overrides. A [second historian](several-historians.md) ends that. [Only a part of it can be fixed](final-states-from-the-site.md#a-dead-gateway-of-two-open).
 2. The historian's orders still take 3,200 lines. If a PLC's slot held the author's account id, a lockout could replace its author's last one at the PLC.
    That would delete `lockout_replacement.*`, the evictions and the chains of successors.
 3. Of several historians, only the one that took an override sends it, so its death leaves `unknown`. A peer could take over if it knew the remaining time, which the summaries could carry as an age.
    A `watch` reads an SQLite store only on its own machine. Serving the dashboard's queries over the peer channel would let one `watch` outlive either machine.
-- An override that is never sent needs its final state in the gateways' copy, or [a rollback changes it](fourth-review-of-checks.md).
-- A queue of releases without a target takes one round trip each, and `--orders` 300004585 ended with one pending. One of them fences the version for all, so its outcome could acknowledge those that were taken before it.
 - `restore` could require `--store` for a [relative store](relative-store-path.md).
 
 ## Meters

@@ -105,7 +105,10 @@ bool lacks_gateway_log(const City& city, const OrderHistory& history) {
   for (size_t site = 0; site < city.sites.size() && start_ms >= 0; ++site) {
     const auto has_fault_in = [&](int64_t first_ms, int64_t last_ms) {
       return std::ranges::any_of(city.scenario.faults, [&](const Fault& fault) {
-        return is_fault_between(fault, first_ms, last_ms) && std::ranges::count(fault.sites, site) > 0;
+        // Without the plant's samples no simulated controller runs a cycle.
+        const bool stops_plant = fault.kind == FaultKind::kPlantPause || fault.kind == FaultKind::kPlantCrash;
+        return is_fault_between(fault, first_ms, last_ms) &&
+               (stops_plant || std::ranges::count(fault.sites, site) > 0);
       });
     };
     bool is_unread = city.sites[site].is_gateway;

@@ -565,20 +565,25 @@ TEST_F(Replicas, P2EpochOneIsGivenOnceEvenIfNoRecordOfItArrives) {
   EXPECT_EQ(request_epoch(1), 0);
 }
 
-// Known bug: no copy of the first grant is left, and the clock shows the same time again.
-TEST_F(Replicas, AnEpochOfWhichNothingHasArrivedRepeatsAfterALostStoreAndAClockStep) {
+// The clock shows the time of the first grant again.
+TEST_F(Replicas, P2AnEpochOfWhichNothingHasArrivedOutlastsALostStoreAndAClockStep) {
   network.emplace(make_chain_plan(3));
   network->run_for(3600);
   lose_site_disk(2);
-  const std::optional<uint32_t> first_epoch = request_epoch(2);
-  ASSERT_GE(first_epoch, kFirstClockEpoch);
   const int64_t granted_ms = network->now_ms;
-  replace_historian_disk();
-  network->run_for(600);
-  const std::optional<uint32_t> second_epoch =
-      network->historian->answer_epoch_request(granted_ms, 2, true, 7);
-  ASSERT_TRUE(second_epoch.has_value());
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(second_epoch, first_epoch), "second_epoch");
+  uint32_t last_epoch = kFirstClockEpoch;
+  for (const int64_t boot_id : {7, 8, 9}) {
+    std::optional<uint32_t> epoch;
+    // A site repeats its request every second, and one with a count waits for 10 s.
+    for (int elapsed_s = 0; elapsed_s <= 10 && !epoch; elapsed_s += 5) {
+      network->run_for(elapsed_s > 0 ? 5 : 0);
+      epoch = network->historian->answer_epoch_request(granted_ms, 2, true, boot_id);
+    }
+    ASSERT_GT(epoch, last_epoch);
+    last_epoch = epoch.value_or(0);
+    replace_historian_disk();
+    network->run_for(600);
+  }
 }
 
 TEST(ClockEpochs, ExceedTheLastKnownEpochAndDifferInTheLowByte) {

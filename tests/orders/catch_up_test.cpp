@@ -1,4 +1,6 @@
 // P2: a historian that returns with an old or empty disk catches up before it answers or takes an order.
+#include <gtest/gtest-spi.h>
+
 #include "core/protocol/order_log.h"
 #include "orders/order_fixture.h"
 
@@ -261,6 +263,15 @@ TEST_F(CatchingUpWithTwoGateways, AnOverrideIsRefusedUntilADeadGatewayHasBeenRea
   network.sites[0].boot();
   network.run_for(900);
   EXPECT_TRUE(try_order(OrderAction::kOverride, 7200));
+}
+
+// Known bug: the other gateway does not record that every pending lockout has had a copy there since.
+TEST_F(CatchingUpWithTwoGateways, AGatewayThatDiedLongBeforeARestartStillBlocksOverrides) {
+  network.sites[0].stop();
+  network.run_for(7200);
+  network.historian.reset();
+  network.start_historian();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(repeat_order(OrderAction::kOverride, 7200)), "gateway");
 }
 
 TEST_F(CatchingUp, P1AnOverrideWaitsForAGatewayThatStillUploadsAPendingLockout) {

@@ -222,19 +222,85 @@ TEST_F(RecordedOutcomes, TheLocalLatchesOfTwoActuatorsOfOneSiteAreBothStored) {
   }
 }
 
-// Known bug: only the lost row knew why the override was never sent.
-TEST_F(RecordedOutcomes, AnExpiredOverrideIsSupersededAfterARollback) {
+// The parameter is when the backup is made, in seconds after the order.
+class UnsentOverride : public RecordedOutcomes, public testing::WithParamInterface<int> {};
+
+TEST_P(UnsentOverride, KeepsItsFirstFinalStateAfterARollback) {
   target.is_cut_off = true;
   submit_order(OrderAction::kRelease);
   submit_order(OrderAction::kOverride, 300);
-  network.run_for(60);
+  network.run_for(GetParam());
   save_historian_disk();
   network.run_for(600);
-  ASSERT_THAT(read_states(), testing::Contains(OrderState::kExpired));
+  target.is_cut_off = false;
+  network.run_for(900);
+  ASSERT_THAT(read_states(), ElementsAre(OrderState::kAcknowledged, OrderState::kExpired));
+  replace_historian_disk();
+  network.run_for(3600);
+  EXPECT_THAT(read_states(), ElementsAre(OrderState::kAcknowledged, OrderState::kExpired));
+}
+
+TEST_P(UnsentOverride, HasNoFinalStateThatARollbackCanChange) {
+  target.is_cut_off = true;
+  submit_order(OrderAction::kRelease);
+  submit_order(OrderAction::kOverride, 300);
+  network.run_for(GetParam());
+  save_historian_disk();
+  network.run_for(600);
+  const StoredOrder earlier = read_orders().back();
   replace_historian_disk();
   target.is_cut_off = false;
   network.run_for(3600);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(read_states(), testing::Contains(OrderState::kExpired)), "read_states");
+  EXPECT_TRUE(read_orders().back().is_final());
+  EXPECT_TRUE(!earlier.is_final() || earlier.state == read_orders().back().state);
+}
+
+INSTANTIATE_TEST_SUITE_P(Backups, UnsentOverride, testing::Values(60, 400));
+
+TEST_F(RecordedOutcomes, AQueueOfReleasesWithoutATargetTakesTwoRoundTrips) {
+  target.is_cut_off = true;
+  for (int count = 0; count < 40; ++count) {
+    submit_order(OrderAction::kRelease);
+  }
+  network.run_for(300);
+  EXPECT_THAT(read_states(), testing::Each(OrderState::kPending));
+  target.is_cut_off = false;
+  network.run_for(300);
+  EXPECT_THAT(read_states(), testing::Each(OrderState::kAcknowledged));
+  EXPECT_EQ(std::ranges::count_if(read_orders(),
+                                  [](const StoredOrder& order) { return order.acknowledged_ms.has_value(); }),
+            2);
+  target.applies_orders = false;
+  replace_historian_disk();
+  network.run_for(900);
+  EXPECT_THAT(read_states(), testing::AllOf(testing::SizeIs(40), testing::Each(OrderState::kAcknowledged)));
+}
+
+TEST_F(RecordedOutcomes, AnOverrideBehindAnActuatorsFirstOrderWaitsForItsReport) {
+  network.run_for(600);
+  submit_order(OrderAction::kRelease);
+  submit_order(OrderAction::kOverride, 7200);
+  network.run_for(900);
+  EXPECT_THAT(read_states(), ElementsAre(OrderState::kAcknowledged, OrderState::kAcknowledged));
+}
+
+// As a boot with an empty disk does.
+TEST_F(RecordedOutcomes, ARepeatedOutcomeOfAnOldLocalLatchSupersedesNoOverride) {
+  const auto log_local_latch = [&] {
+    for (const OrderOutcome outcome : {OrderOutcome::kApplied, OrderOutcome::kReleased}) {
+      target.log->append(make_order_outcome_record(network.now_ms, 0, {kSiteLatchFlag | 1, outcome}));
+    }
+    target.log->commit();
+    network.run_for(600);
+  };
+  log_local_latch();
+  target.applies_orders = false;
+  submit_order(OrderAction::kRelease);
+  submit_order(OrderAction::kOverride, 7200);
+  log_local_latch();
+  target.applies_orders = true;
+  network.run_for(900);
+  EXPECT_THAT(read_states(), testing::Each(OrderState::kAcknowledged));
 }
 
 TEST_F(RecordedOutcomes, AnOverrideWhoseSiteCannotTellIsUnknown) {

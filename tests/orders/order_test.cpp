@@ -191,8 +191,8 @@ TEST_F(Orders, PendingOrdersAreSupersededOrExpire) {
   submit_order(OrderAction::kRelease);
   submit_order(OrderAction::kOverride, 60);
   network.run_for(70);
-  // The lockout may be in transit. The override has never been sent.
-  EXPECT_THAT(read_states(), ElementsAre(OrderState::kPending, OrderState::kPending, OrderState::kExpired));
+  // The lockout may be in transit. The override has never been sent, but only its site gives a final state.
+  EXPECT_THAT(read_states(), ElementsAre(OrderState::kPending, OrderState::kPending, OrderState::kUnknown));
   target.is_cut_off = false;
   network.run_for(900);
   EXPECT_THAT(read_states(),

@@ -152,7 +152,6 @@ def test_a_stopped_historian_is_backed_up_when_both_machines_have_one_store_path
     assert result.returncode == 0, result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="README, known issues")
 def test_a_historian_whose_clock_is_ahead_shows_the_override_of_a_peer_in_force(
         pilot: Pilot, fetch_dashboard: Callable[[str], str]) -> None:  # noqa: F811
     add_historian(pilot.path / "field.toml")
@@ -170,5 +169,4 @@ def test_a_historian_whose_clock_is_ahead_shows_the_override_of_a_peer_in_force(
         path.unlink()
     [order] = wait_until(lambda: json.loads(fetch_dashboard("/api/state")).get("orders"))
     assert "acknowledged_s" in order and pilot.plcs["N3"].gates[0].override_remaining_ms > 0
-    if "ended_s" in order:
-        pytest.fail("the dashboard shows an override as ended while its PLC holds it")
+    assert "ended_s" not in order

@@ -29,6 +29,10 @@ inline constexpr uint32_t kMaxOrderId = INT32_MAX;
 // A site's ring holds its orders for at least a week.
 inline constexpr uint32_t kMaxOverrideMs = 7 * 86'400'000;
 
+// The `base_version` of an override that the historian has stopped before it sent it with any version. No PLC
+// reaches it.
+inline constexpr uint32_t kUnsentVersion = UINT32_MAX - 1;
+
 struct Order {
   uint32_t id = 0;  // Random, so it says nothing of precedence; 0 means none.
   SiteIndex site = kNoSite;

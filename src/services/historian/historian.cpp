@@ -329,12 +329,14 @@ class Historian::Implementation {
     const StoredOrder* target = orders.find_order(actuator, order->target_id);
     const bool may_end_several = target != nullptr && target->action == OrderAction::kOverride &&
                                  !target->acknowledged_ms && request.target_id == 0;
-    OrderAnswer answer{.order_id = id,
-                       .state = get_answered_state(now_ms, request, *order),
-                       .is_replicated = submission.is_replicated || order->is_replicated(),
-                       .target_id = is_release(order->action) && !may_end_several ? order->target_id : 0,
-                       .warning = compose_warning(catalogue, orders.get_entry(actuator), *order),
-                       .is_copy_queued = orders.is_copy_queued(*order)};
+    const bool is_repeat = target != nullptr && is_release(target->action);
+    OrderAnswer answer{
+        .order_id = id,
+        .state = get_answered_state(now_ms, request, *order),
+        .is_replicated = submission.is_replicated || order->is_replicated(),
+        .target_id = is_release(order->action) && !may_end_several && !is_repeat ? order->target_id : 0,
+        .warning = compose_warning(catalogue, orders.get_entry(actuator), *order),
+        .is_copy_queued = orders.is_copy_queued(*order)};
     if (answer.state == OrderState::kRefused) {
       answer.refusal = order->refusal;
     } else if (order->action == OrderAction::kOverride && order->state == OrderState::kUnknown) {
@@ -610,10 +612,19 @@ std::optional<uint32_t> Historian::answer_epoch_request(int64_t now_ms, SiteInde
     return std::nullopt;
   }
   AnnouncedEpochs& announced_epochs = state.await_announced_epochs();
-  // The first answer to this boot may have been lost.
-  if (!needs_epoch ||
-      (announced_epochs.is_newest_boot(site, boot_id) && announced_epochs.get_epoch(site) == epoch)) {
+  // A grant outlasts a loss of the store only in the replicas. The site repeats its request meanwhile, but
+  // without a `boot_id` each repeat would be another grant.
+  const auto confirm_grant = [&](uint32_t upper_bound) {
+    const bool is_reserved =
+        upper_bound == 0 || state.replicator.reserve_granted_epoch(now_ms, site, upper_bound);
+    return is_reserved || boot_id == 0 ? std::optional(upper_bound) : std::nullopt;
+  };
+  if (!needs_epoch) {
     return epoch;
+  }
+  // The first answer to this boot may have been lost.
+  if (announced_epochs.is_newest_boot(site, boot_id) && announced_epochs.get_epoch(site) == epoch) {
+    return confirm_grant(epoch);
   }
   // Only the first historian's replicas hold the reservations of epoch 1.
   const std::optional<bool> is_new = epoch == 0 && state.options.historian_index == 0
@@ -624,7 +635,7 @@ std::optional<uint32_t> Historian::answer_epoch_request(int64_t now_ms, SiteInde
   }
   const uint32_t upper_bound = *is_new ? 0 : choose_installation_epoch(now_ms, epoch) - 1;
   announced_epochs.add_grant(site, upper_bound, boot_id);
-  return upper_bound;
+  return confirm_grant(upper_bound);
 }
 
 int64_t Historian::get_heartbeat_ms() const {

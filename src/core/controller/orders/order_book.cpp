@@ -281,6 +281,9 @@ std::optional<OrderOutcome> OrderBook::find_refusal(const Actuator& actuator, co
   }
   const bool is_locked =
       reading.is_locked_out || actuator.reporter.may_precede_local_latch(expires_at_ms - order.duration_ms);
+  if (order.base_version == kUnsentVersion) {
+    return order.duration_ms == 0 ? OrderOutcome::kRefusedWithdrawn : OrderOutcome::kRefusedExpired;
+  }
   if (is_locked || order.base_version != registers.version) {
     const OrderOutcome refusal = is_locked ? OrderOutcome::kRefusedLocked : OrderOutcome::kRefusedOutdated;
     return actuator.has_acted ? OrderOutcome::kEndedUnknown : refusal;

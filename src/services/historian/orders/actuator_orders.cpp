@@ -166,10 +166,11 @@ const LoggedOutcome* ActuatorOrders::find_closing_outcome(const StoredOrder& ord
                               : outcomes.find_end(order.id);
 }
 
-// Returns the next state of a pending override that is no longer to act.
-OrderState ActuatorOrders::stop_override(const StoredOrder& order, OrderState unsent_state) {
+// Returns the next state of a pending override that is no longer to act. Even if it has never been sent, its
+// final state comes from its site's log, which outlasts a loss of the store.
+OrderState ActuatorOrders::stop_override(StoredOrder& order) {
   if (order.base_version == kUnboundVersion && is_waiting_override_new) {
-    return unsent_state;
+    order.base_version = kUnsentVersion;
   }
   sent_override_ids.insert(order.id);
   return OrderState::kUnknown;
@@ -179,7 +180,7 @@ const StoredOrder* ActuatorOrders::withdraw_override() {
   for (const uint32_t id : open_ids_) {
     if (StoredOrder& order = orders.at(id);
         order.action == OrderAction::kOverride && order.state == OrderState::kPending) {
-      order.state = stop_override(order, OrderState::kSuperseded);
+      order.state = stop_override(order);
       return &order;
     }
   }
@@ -187,7 +188,7 @@ const StoredOrder* ActuatorOrders::withdraw_override() {
 }
 
 // For an `order` without a final state.
-OrderState ActuatorOrders::derive_state(const StoredOrder& order, int64_t now_ms, bool has_held_target) {
+OrderState ActuatorOrders::derive_state(StoredOrder& order, int64_t now_ms, bool has_held_target) {
   if (is_bug_planted("supersede_in_transit") && has_successor(order.id)) {
     return OrderState::kSuperseded;
   }
@@ -202,8 +203,8 @@ OrderState ActuatorOrders::derive_state(const StoredOrder& order, int64_t now_ms
       return other->state == OrderState::kPending &&
              other->id == derive_release_part_id(order.id, other->target_id);
     };
-    if (report && !has_held_target && order.target_id != 0 &&
-        find_successor(order.target_id, is_applied) != nullptr &&
+    if (report && !has_held_target &&
+        find_successor(order.target_id != 0 ? order.target_id : order.id, is_applied) != nullptr &&
         std::ranges::none_of(list_open_orders(), is_pending_part)) {
       return OrderState::kAcknowledged;
     }
@@ -214,14 +215,14 @@ OrderState ActuatorOrders::derive_state(const StoredOrder& order, int64_t now_ms
   }
   if (has_successor(order.id) || !list_lockouts().empty() ||
       (order.base_version != kUnboundVersion && order.base_version != get_held_orders().version)) {
-    return stop_override(order, OrderState::kSuperseded);
+    return stop_override(order);
   }
-  return now_ms < order.expires_at_ms ? OrderState::kPending : stop_override(order, OrderState::kExpired);
+  return now_ms < order.expires_at_ms ? OrderState::kPending : stop_override(order);
 }
 
 // Whether an order that has been sent may still change the version.
 bool ActuatorOrders::has_unanswered_order() const {
-  return get_held_orders().is_locked_out || (report && report->key < last_applied_key) ||
+  return get_held_orders().is_locked_out || report.value_or(OrderReport{}).key < last_applied_key ||
          std::ranges::any_of(list_due_orders(), [&](const DueOrder& due) {
            const StoredOrder& order = orders.at(due.id);
            return order.action != OrderAction::kOverride || may_take_effect(order);

@@ -76,8 +76,8 @@ struct ActuatorOrders : OrderIndex {
   std::vector<uint32_t> update_states(int64_t now_ms);
 
  private:
-  OrderState derive_state(const StoredOrder& order, int64_t now_ms, bool has_held_target);
-  OrderState stop_override(const StoredOrder& order, OrderState unsent_state);
+  OrderState derive_state(StoredOrder& order, int64_t now_ms, bool has_held_target);
+  OrderState stop_override(StoredOrder& order);
   bool has_unanswered_order() const;
 };
 

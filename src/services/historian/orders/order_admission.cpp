@@ -98,6 +98,18 @@ std::vector<const StoredOrder*> find_release_targets(int64_t now_ms, const Order
   return targets;
 }
 
+// A release with nothing to end only changes the version. Its repeats name the first as their target, so that
+// one of them acknowledges all, and their copies record that.
+uint32_t find_repeated_release(const StoredOrder& release, const ActuatorOrders& entry) {
+  for (const StoredOrder* other : entry.list_open_orders()) {
+    if (is_release(other->action) && other->target_id == 0 && other->state == OrderState::kPending &&
+        other->id != release.id && is_same_author(other->author, release.author)) {
+      return other->id;
+    }
+  }
+  return 0;
+}
+
 std::vector<StoredOrder> admit_release(const OrderRequest& request, StoredOrder requested,
                                        const Admission& admission) {
   const std::vector targets = find_release_targets(requested.submitted_ms, request, admission);
@@ -126,6 +138,8 @@ std::vector<StoredOrder> admit_release(const OrderRequest& request, StoredOrder 
     const OrderSet held = admission.entry.get_held_orders();
     requested.target_id =
         held.is_locked_out || admission.entry.orders.contains(held.ids[0]) ? 0 : held.ids[0];
+    requested.target_id =
+        requested.target_id != 0 ? requested.target_id : find_repeated_release(requested, admission.entry);
     return {requested};
   }
   releases.back().id = requested.id;

@@ -47,13 +47,13 @@ bool precedes_hole_in_site_log(const StoredOrder& order, RecordStore& store) {
 
 }  // namespace
 
-void OrderQueue::handle_status(int64_t now_ms, SiteIndex site, int64_t time_ms, const Status& status,
-                               RecordKey stored_key) {
+void OrderQueue::handle_status(int64_t now_ms, SiteIndex site, int64_t time_ms, int64_t clock_lead_ms,
+                               const Status& status, RecordKey stored_key) {
   if (!status.progress || status.progress->historian_boot == 0) {
     return;
   }
   const uint32_t epoch = status.progress->last_key.epoch;
-  site_clocks_[site] = {epoch, time_ms - now_ms};
+  site_clocks_[site] = {epoch, time_ms - now_ms, clock_lead_ms};
   has_lost_commits_ |= status.progress->acknowledged_key > stored_key;
   if (!reads_order_registers(status.condition.mode, status.condition.alarm_bits)) {
     return;
@@ -71,6 +71,8 @@ void OrderQueue::handle_status(int64_t now_ms, SiteIndex site, int64_t time_ms, 
       update_states(now_ms, entry->first);
     } else if (report->held.is_locked_out) {
       update_states(now_ms, entry->first);  // The site's clock may show which of two lockouts is the later.
+    } else {
+      adopt_override_end(entry->first);
     }
   }
 }
@@ -356,7 +358,9 @@ void OrderQueue::handle_outcome(int64_t now_ms, ActuatorId actuator, const Logge
         (order->action != OrderAction::kOverride || order->state != OrderState::kUnknown ||
          entry.sent_override_ids.contains(order->id));
     const StoredOrder* waiting = entry.find_order(entry.waiting_override_id);
-    if (!is_expected && waiting != nullptr && waiting->state == OrderState::kPending &&
+    const LoggedOutcome* known = entry.outcomes.find_outcome(logged.order_id, OrderOutcome::kApplied);
+    const bool is_repeat = known != nullptr && known->key < logged.key;
+    if (!is_expected && !is_repeat && waiting != nullptr && waiting->state == OrderState::kPending &&
         logged.key > waiting->start_key &&
         (waiting->base_version == kUnboundVersion || !entry.is_waiting_override_new)) {
       withdraw_override(actuator);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <tuple>
 
 #include "core/protocol/downlink_frame.h"
@@ -36,6 +37,9 @@ OrderQueue::OrderQueue(Database& database, const Catalogue& catalogue, const His
     for (const auto& [id, order] : entry.orders) {
       if (order.is_authentic && !order.has_copy && order.state != OrderState::kRefused) {
         copy_due_ms_[{actuator, id}] = 0;
+      }
+      if (order.state == OrderState::kUnknown && order.base_version == kUnsentVersion) {
+        entry.sent_override_ids.insert(id);
       }
       if (order.action != OrderAction::kOverride || order.state != OrderState::kPending) {
         continue;
@@ -126,7 +130,7 @@ bool OrderQueue::is_given_before(const StoredOrder& order, int64_t time_ms) cons
   if (applied == nullptr || clock == site_clocks_.end() || applied->key.epoch > clock->second.epoch) {
     return false;
   }
-  const auto [epoch, offset_ms] = clock->second;
+  const auto [epoch, offset_ms, lead_ms] = clock->second;
   if (applied->key.epoch == epoch) {
     return applied->time_ms <= time_ms + offset_ms;
   }
@@ -237,6 +241,7 @@ void OrderQueue::save_order(const StoredOrder& order) {
 void OrderQueue::update_states(int64_t now_ms, ActuatorId actuator) {
   ActuatorOrders& entry = actuators_.at(actuator);
   link_replacements(actuator);
+  adopt_override_end(actuator);
   const std::vector open_orders = entry.list_open_orders();
   for (const uint32_t id : entry.update_states(now_ms)) {
     write_order_row(database_, entry.orders.at(id));
@@ -247,6 +252,38 @@ void OrderQueue::update_states(int64_t now_ms, ActuatorId actuator) {
     }
   }
   schedule_delivery(actuator);
+}
+
+// The dates of an override that this boot did not take are of another clock. The site's report has the time
+// that remained.
+void OrderQueue::adopt_override_end(ActuatorId actuator) {
+  // A lead is estimated from the arrival of statuses, and a site's lag of up to 30 s counts as none.
+  constexpr int64_t kMaxLeadErrorMs = 45'000;
+  ActuatorOrders& entry = actuators_.at(actuator);
+  const auto clock = site_clocks_.find(actuator.site);
+  const auto found = entry.orders.find(entry.get_held_orders().ids[0]);
+  if (!entry.report || clock == site_clocks_.end() || clock->second.epoch != entry.report->key.epoch ||
+      found == entry.orders.end() || found->second.action != OrderAction::kOverride ||
+      is_new(actuator, found->first)) {
+    return;
+  }
+  const RecordKey key = entry.report->key;
+  for (const RecordRow& row :
+       database_.get_records().read_rows_after(actuator.site, {key.epoch, key.sequence - 1}, 1)) {
+    const Record& record = row.stored.record;
+    if (row.is_damaged() || record.key != key || record.kind != RecordKind::kOrderState ||
+        !(record.value > 0 && record.value <= 2 * (kMaxOverrideMs / 1000.0F))) {
+      return;
+    }
+    StoredOrder& order = found->second;
+    const int64_t step_ms =
+        record.time_ms + std::llround(1000.0 * record.value) - clock->second.lead_ms - order.expires_at_ms;
+    if (std::abs(step_ms) > kMaxLeadErrorMs) {
+      order.submitted_ms += step_ms;
+      order.expires_at_ms += step_ms;
+      save_order(order);
+    }
+  }
 }
 
 void OrderQueue::link_replacements(ActuatorId actuator) {

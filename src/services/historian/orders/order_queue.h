@@ -71,8 +71,8 @@ class OrderQueue {
 
   // The rest belong in the transaction that stores the site's records, and ignore other kinds and repeats.
   // `time_ms` is on the site's clock, and `stored_key` is the end of its stored log.
-  void handle_status(int64_t now_ms, SiteIndex site, int64_t time_ms, const Status& status,
-                     RecordKey stored_key);
+  void handle_status(int64_t now_ms, SiteIndex site, int64_t time_ms, int64_t clock_lead_ms,
+                     const Status& status, RecordKey stored_key);
   void handle_held_orders(int64_t now_ms, SiteIndex site, int64_t time_ms, const HeldOrders& orders);
   // For any record, which may still wait for earlier records.
   void handle_received_record(int64_t now_ms, SiteIndex site, const Record& logged_record);
@@ -90,6 +90,7 @@ class OrderQueue {
   struct SiteClock {
     uint32_t epoch = 0;
     int64_t offset_ms = 0;
+    int64_t lead_ms = 0;  // The best estimate of the same; see SiteStatus::clock_lead_ms.
   };
 
   // A release in a site's log, whose outcome has yet to follow.
@@ -121,6 +122,7 @@ class OrderQueue {
   void handle_outcome(int64_t now_ms, ActuatorId actuator, const LoggedOutcome& logged);
   void record_outcome(ActuatorId actuator, const LoggedOutcome& logged);
   void update_states(int64_t now_ms, ActuatorId actuator);
+  void adopt_override_end(ActuatorId actuator);
   void link_replacements(ActuatorId actuator);
   void schedule_delivery(ActuatorId actuator);
   void schedule_live_copies();

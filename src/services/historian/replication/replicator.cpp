@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
 #include <utility>
 
 #include "core/protocol/planted_bug.h"
@@ -133,8 +134,8 @@ std::optional<uint32_t> Replicator::find_last_epoch(int64_t now_ms, SiteIndex si
 }
 
 std::optional<bool> Replicator::claim_first_epoch(int64_t now_ms, SiteIndex site) {
-  if (!reserved_sites_.contains(site)) {
-    reserve_epoch(site);
+  if (!reserved_epochs_.contains(site)) {
+    reserve_epoch(site, 1);
     unclaimed_sites_.insert(site);
   }
   // A gateway serves no replica until it has an epoch. It need not wait, since no relay holds its records.
@@ -145,12 +146,23 @@ std::optional<bool> Replicator::claim_first_epoch(int64_t now_ms, SiteIndex site
   return unclaimed_sites_.erase(site) > 0;
 }
 
-void Replicator::reserve_epoch(SiteIndex site) {
-  if (reserved_sites_.insert(site).second) {
+bool Replicator::reserve_granted_epoch(int64_t now_ms, SiteIndex site, uint32_t epoch) {
+  reserve_epoch(site, epoch);
+  return catalogue_[site].is_gateway || is_reservation_durable(now_ms, site);
+}
+
+void Replicator::reserve_epoch(SiteIndex site, uint32_t epoch) {
+  if (uint32_t& reserved_epoch = reserved_epochs_[site]; epoch > reserved_epoch) {
+    reserved_epoch = epoch;
     for (Replica& replica : replicas_) {
       replica.pending_reservations.insert(site);
     }
   }
+}
+
+std::set<SiteIndex> Replicator::list_reserved_sites() const {
+  const auto sites = std::views::keys(reserved_epochs_);
+  return {sites.begin(), sites.end()};
 }
 
 bool Replicator::is_reservation_durable(int64_t now_ms, SiteIndex site) const {
@@ -191,7 +203,7 @@ void Replicator::advance(int64_t now_ms, const ArchiveGetter& get_archive,
     if (std::exchange(replica.session, replica.blocks.get_session()) != replica.blocks.get_session()) {
       replica.inventory.clear();
       replica.spare_index.reset();
-      replica.pending_reservations = reserved_sites_;
+      replica.pending_reservations = list_reserved_sites();
       replica.is_first_session = false;
       needs_assignment_ = true;
     }
@@ -287,7 +299,9 @@ void Replicator::start_round(int64_t now_ms, Archive& archive) {
   for (size_t site = 0; site < catalogue_.size(); ++site) {
     archive.rotate_recent_records(site);
   }
-  std::erase_if(reserved_sites_, [&](SiteIndex site) { return archive.get_log(site).get_last_epoch() > 0; });
+  std::erase_if(reserved_epochs_, [&](const auto& entry) {
+    return archive.get_log(entry.first).get_last_epoch() >= entry.second;
+  });
   ReplicaState state;
   for (Replica& replica : replicas_) {
     replica.blocks.verify_next_block();
@@ -367,11 +381,14 @@ void Replicator::read_blocks(Replica& replica, const ArchiveGetter& get_archive,
         continue;
       }
       if (type == ItemType::kAbsence) {
-        last_epochs_[site] = std::max<uint32_t>(last_epochs_[site], unclaimed_sites_.contains(site) ? 0 : 1);
-        if (get_archive().get_log(site).get_last_epoch() == 0) {
-          reserve_epoch(site);
+        const uint32_t epoch = std::max<uint32_t>(read_absence(reader).after.epoch, 1);
+        last_epochs_[site] =
+            std::max(last_epochs_[site], epoch == 1 && unclaimed_sites_.contains(site) ? 0 : epoch);
+        if (get_archive().get_log(site).get_last_epoch() < epoch) {
+          reserve_epoch(site, epoch);
         }
-        if (is_intact) {
+        if (const auto reserved = reserved_epochs_.find(site);
+            is_intact && (reserved == reserved_epochs_.end() || reserved->second == epoch)) {
           replica.pending_reservations.erase(site);
         }
         continue;
@@ -396,19 +413,26 @@ uint32_t Replicator::evict_segment(Replica& replica, const Archive& archive) con
     window[site] = archive.get_stored_keys(site).select_highest_keys(replica.site_limit);
   }
   replica.pending_sites.insert(replica.sites.begin(), replica.sites.end());
-  replica.pending_reservations = reserved_sites_;
+  replica.pending_reservations = list_reserved_sites();
   return replica.inventory.evict_segment(
       window, replica.blocks.is_full() ? std::nullopt : std::optional(replica.blocks.get_write_index()));
 }
 
-// A reservation is an absence without keys, an item that a replica has no other use for.
-void Replicator::write_reservations(Replica& replica) {
+// A reservation is an absence, an item that a replica has no other use for. Its first key has the epoch; 0
+// stands for 1.
+void Replicator::write_reservations(Replica& replica) const {
   std::set<SiteIndex>& sites = replica.pending_reservations;
+  const auto make_reservation = [&](SiteIndex site) {
+    const auto reserved = reserved_epochs_.find(site);
+    return Absence{{reserved != reserved_epochs_.end() && reserved->second > 1 ? reserved->second : 0, 0}};
+  };
   while (!sites.empty() && replica.blocks.can_append()) {
     ReplicaContent content{};
     WireWriter block(content);
     for (ItemBuffer buffer;
-         !sites.empty() && append_block_item(block, encode_absence(*sites.begin(), {}, buffer));) {
+         !sites.empty() &&
+         append_block_item(block,
+                           encode_absence(*sites.begin(), make_reservation(*sites.begin()), buffer));) {
       replica.unsynced_reservations.insert(sites.extract(sites.begin()));
     }
     replica.blocks.append_block(content);

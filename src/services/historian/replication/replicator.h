@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <functional>
 #include <list>
+#include <map>
 #include <set>
 #include <span>
 #include <vector>
@@ -55,6 +56,9 @@ class Replicator {
   // For a site of which no epoch is known. Returns true at most once, and only when the replicas hold
   // a reservation that counts as epoch 1 at every later boot. nullopt until then.
   std::optional<bool> claim_first_epoch(int64_t now_ms, SiteIndex site);
+  // Returns whether the replicas hold a reservation of `epoch`, which counts as a known one at every later
+  // boot.
+  bool reserve_granted_epoch(int64_t now_ms, SiteIndex site, uint32_t epoch);
 
  private:
   struct Replica {
@@ -75,7 +79,7 @@ class Replicator {
     int64_t next_batch_ms = INT64_MIN;
     std::set<SiteIndex> changed_sites;          // Since `batch_commit`.
     std::set<SiteIndex> pending_sites;          // They may have records that it should hold and lacks.
-    std::set<SiteIndex> pending_reservations;   // It lacks these of `reserved_sites_`,
+    std::set<SiteIndex> pending_reservations;   // It lacks these of `reserved_epochs_`,
     std::set<SiteIndex> unsynced_reservations;  // and has yet to confirm these.
   };
 
@@ -93,10 +97,11 @@ class Replicator {
   void read_blocks(Replica& replica, const ArchiveGetter& get_archive,
                    const GatewayLinks::ItemHandler& restore_item);
   bool is_reservation_durable(int64_t now_ms, SiteIndex site) const;
-  void reserve_epoch(SiteIndex site);
+  void reserve_epoch(SiteIndex site, uint32_t epoch);
+  std::set<SiteIndex> list_reserved_sites() const;
   uint32_t evict_segment(Replica& replica, const Archive& archive) const;
   void write_blocks(int64_t now_ms, Replica& replica, const ArchiveGetter& get_archive) const;
-  static void write_reservations(Replica& replica);
+  void write_reservations(Replica& replica) const;
 
   const Catalogue& catalogue_;
   GatewayLinks& links_;
@@ -106,10 +111,10 @@ class Replicator {
   // Of former gateways, until they have been read. They may have no backhaul, so no commit or epoch waits for
   // them.
   std::list<Replica> former_replicas_;
-  std::set<SiteIndex> reserved_sites_;   // Their epoch 1 is reserved, and the store has no record of theirs.
-  std::set<SiteIndex> unclaimed_sites_;  // Those that this boot has reserved and not yet answered.
-  std::vector<ReplicaGroup> site_groups_;  // By site.
-  std::set<ReplicaGroup> groups_;          // The distinct ones.
+  std::map<SiteIndex, uint32_t> reserved_epochs_;  // The store has no record of such an epoch.
+  std::set<SiteIndex> unclaimed_sites_;            // Those that this boot has reserved and not yet answered.
+  std::vector<ReplicaGroup> site_groups_;          // By site.
+  std::set<ReplicaGroup> groups_;                  // The distinct ones.
   uint64_t last_commit_ = 1;       // Counts the store's commits. The first stands for all earlier boots'.
   uint64_t restoring_commit_ = 0;  // By this one, the store has every item that was restored so far.
   size_t notice_count_ = 0;

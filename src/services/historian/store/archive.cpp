@@ -209,7 +209,8 @@ void Archive::add_entry(int64_t now_ms, const ReceivedEntry& received) {
   statuses_.add_entry(received);
   if (status != nullptr && status->progress) {
     edit_site(received.entry.origin).progress = status->progress;
-    orders_.handle_status(now_ms, received.entry.origin, received.entry.time_ms, *status,
+    orders_.handle_status(now_ms, received.entry.origin, received.entry.time_ms,
+                          statuses_.get_clock_lead_ms(received.entry.origin), *status,
                           sites_[received.entry.origin].log.get_last_key());
   }
 }

@@ -49,6 +49,7 @@ class StatusTable {
   bool is_reachable(SiteIndex site) const { return rows_.at(site).reachability == Reachability::kReachable; }
   bool is_row_damaged(SiteIndex site) const { return rows_[site].is_damaged; }
   bool has_status(SiteIndex site) const { return rows_.at(site).sampled_ms.has_value(); }
+  int64_t get_clock_lead_ms(SiteIndex site) const { return rows_.at(site).clock_lead_ms; }
   uint32_t get_final_epoch(SiteIndex site) const { return rows_.at(site).final_epoch; }
   // The end of the site's log according to its first status that was made after this boot.
   std::optional<RecordKey> get_first_reported_key(SiteIndex site) const {
