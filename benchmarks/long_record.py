@@ -1,16 +1,20 @@
 #!/usr/bin/python3
 """Times `stormmesh study` on years of measured rain, and compares its results with unbroken runs.
 
+It also prints when the segments ended and what the machine did. Under `perf record`, profile_shares.py then
+divides the computing among the parts of the simulator.
 docs/study.md has the results.
 """
 import argparse
 import contextlib
 import json
+import math
 import os
 import resource
 import subprocess
 import sys
 import time
+from dataclasses import dataclass
 from datetime import datetime, timedelta
 from pathlib import Path
 from typing import Any
@@ -20,6 +24,16 @@ from evaluation.scenarios import read_scenario
 from sweep import ROOT
 
 SAMPLE_PERIOD_S = 2
+CPU_STATES = ("user", "nice", "system", "idle", "disk wait", "interrupt", "soft interrupt", "stolen")
+LISTED_SEGMENT_COUNT = 3
+
+
+@dataclass(frozen=True)
+class SegmentRun:
+    name: str
+    start_s: float  # Since the start of the study.
+    end_s: float
+    is_repeated: bool
 
 
 def write_scenario(options: argparse.Namespace) -> Path:
@@ -47,8 +61,52 @@ def measure_disk_bytes(directory: Path) -> int:
     return int(usage[0]) if usage else 0
 
 
-def time_study(command: list[str], directory: Path) -> str:
+def read_cpu_ticks() -> list[int]:
+    """Of the whole machine, for each of CPU_STATES."""
+    return list(map(int, Path("/proc/stat").read_text().split()[1:1 + len(CPU_STATES)]))
+
+
+def list_segment_runs(directory: Path, start_unix_s: float) -> list[SegmentRun]:
+    runs = []
+    for path in (directory / "segments/results").glob("*.json"):
+        stored = json.loads(path.read_text())
+        end_s = path.stat().st_mtime - start_unix_s
+        runs.append(SegmentRun(path.stem, end_s - stored["result"]["summary"]["run"]["wall_s"], end_s,
+                               bool(stored["segment"]["source_name"])))
+    return sorted(runs, key=lambda run: run.end_s)
+
+
+def format_percentiles(times_s: list[float]) -> str:
+    median_s, ninetieth_s, last_s = (times_s[math.ceil(share * len(times_s)) - 1] for share in (0.5, 0.9, 1))
+    return f"50% at {median_s:.0f} s, 90% at {ninetieth_s:.0f} s, the last at {last_s:.0f} s"
+
+
+def print_timeline(runs: list[SegmentRun], job_count: int, cpu_ticks: dict[float, list[int]]) -> None:
+    """`cpu_ticks` has the samples of read_cpu_ticks by their time."""
+    print(f"the first segment started at {min(run.start_s for run in runs):.0f} s")
+    for policy in ("mesh", "passive"):
+        if policy_runs := [run for run in runs if run.name.startswith(policy)]:
+            repeated_s = sum(run.end_s - run.start_s for run in policy_runs if run.is_repeated)
+            print(f"{len(policy_runs)} segments of {policy} took "
+                  f"{sum(run.end_s - run.start_s for run in policy_runs):.0f} s, of which {repeated_s:.0f} s "
+                  f"ran again; {format_percentiles([run.end_s for run in policy_runs])}")
+    worker_ends_s = [run.end_s for run in runs[-job_count:]]
+    print(f"workers finished: {format_percentiles(worker_ends_s)}")
+    tail_start_s = worker_ends_s[math.ceil(0.9 * len(worker_ends_s)) - 1]
+    last_ticks = cpu_ticks[min(cpu_ticks, key=lambda time_s: abs(time_s - tail_start_s))]
+    ticks = [last - first for first, last in zip(cpu_ticks[0], last_ticks)]
+    shares = [f"{state} {count / sum(ticks):.1%}" for state, count in zip(CPU_STATES, ticks) if count > 0]
+    print(f"the machine until 90%: {', '.join(shares)}")
+    longest_runs = sorted(runs, key=lambda run: run.end_s - run.start_s)
+    for title, listed_runs in (("last", runs), ("longest", longest_runs)):
+        print(f"{title}: " + ", ".join(f"{run.name} from {run.start_s:.0f} to {run.end_s:.0f} s"
+                                       for run in listed_runs[-LISTED_SEGMENT_COUNT:]))
+
+
+def time_study(command: list[str], directory: Path, job_count: int) -> None:
     start_s = time.monotonic()
+    start_unix_s = time.time()
+    cpu_ticks = {0.0: read_cpu_ticks()}
     memory_bytes = disk_bytes = 0
     with subprocess.Popen(command) as process:
         while process.returncode is None:
@@ -56,10 +114,14 @@ def time_study(command: list[str], directory: Path) -> str:
             disk_bytes = max(disk_bytes, measure_disk_bytes(directory))
             with contextlib.suppress(subprocess.TimeoutExpired):
                 process.wait(SAMPLE_PERIOD_S)
+            cpu_ticks[time.monotonic() - start_s] = read_cpu_ticks()
     usage = resource.getrusage(resource.RUSAGE_CHILDREN)
-    return (f"study: {time.monotonic() - start_s:.1f} s, {usage.ru_utime:.0f} s of user and "
-            f"{usage.ru_stime:.0f} s of system CPU, {memory_bytes / 1e9:.2f} GB of memory, "
-            f"{disk_bytes / 1e9:.2f} GB of disk, exit status {process.returncode}")
+    print(f"study: {max(cpu_ticks):.1f} s, {usage.ru_utime:.0f} s of user and "
+          f"{usage.ru_stime:.0f} s of system CPU, {memory_bytes / 1e9:.2f} GB of memory, "
+          f"{disk_bytes / 1e9:.2f} GB of disk, exit status {process.returncode}")
+    if runs := list_segment_runs(directory, start_unix_s):
+        print_timeline(runs, job_count, cpu_ticks)
+    sys.stdout.flush()
 
 
 def format_totals(name: str, water: Any, count: float) -> str:
@@ -107,7 +169,7 @@ def run_benchmark(arguments: list[str]) -> None:
     scenario_path = write_scenario(options)
     directory = options.work_directory / "study"
     command = [options.program, "study", scenario_path, "--out", directory, "--force", "--jobs", options.jobs]
-    print(time_study(list(map(str, command)), directory), flush=True)
+    time_study(list(map(str, command)), directory, options.jobs)
     if options.unbroken_seeds > 0:
         compare_unbroken_runs(options, scenario_path, directory)
 
