@@ -90,6 +90,14 @@ void MemoryMedium::page_out(const std::filesystem::path& path) {
   content_.size = std::max<uint64_t>(content_.size, file_size(path));
 }
 
+size_t MemoryMedium::get_resident_size() const {
+  size_t size = 0;
+  for (const Extent& extent : content_.extents) {
+    size += extent.bytes.size();
+  }
+  return size;
+}
+
 // Merges the range and the extents that touch it into one extent.
 void MemoryMedium::allocate_range(uint64_t begin, uint64_t end) {
   auto& extents = content_.extents;

@@ -44,6 +44,8 @@ class MemoryMedium final : public DiskMedium {
   // Moves the bytes to the file `path`, which then backs this medium, so that a long run's memory holds only
   // recent writes. Bytes that the file already has become the medium's. Throws std::system_error.
   void page_out(const std::filesystem::path& path);
+  // The bytes that page_out() would free.
+  size_t get_resident_size() const;
 
  private:
   struct Extent {
