@@ -29,15 +29,17 @@ class SampleFilter {
     if (time_ms < next_reading_ms_) {
       return true;
     }
-    SensorMonitor monitor = monitor_;
-    if (time_ms < idle_end_ms_ && depth_m > idle_low_m_ && depth_m < idle_high_m_ &&
-        monitor.check_reading(depth_m) && !monitor.get_spike_filter().is_spiking() &&
-        !monitor.is_sticking() && !monitor_.is_sticking()) {
-      monitor_ = monitor;
-      schedule_reading(time_ms, depth_m);
-      return true;
+    if (!(time_ms < idle_end_ms_ && depth_m > idle_low_m_ && depth_m < idle_high_m_) || is_sticking()) {
+      return false;
     }
-    return false;
+    // Copying a monitor just after its members were written would stall on store forwarding.
+    const SensorMonitor previous_monitor = monitor_;
+    if (!monitor_.check_reading(depth_m) || get_spike_filter().is_spiking() || is_sticking()) {
+      monitor_ = previous_monitor;
+      return false;
+    }
+    schedule_reading(time_ms, depth_m);
+    return true;
   }
 
   // For a reading that was not absorbed. Returns whether it is plausible.

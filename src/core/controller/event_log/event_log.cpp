@@ -63,7 +63,7 @@ bool EventLog::recover() {
   if (!find_end(acknowledged_key)) {
     return false;
   }
-  ring_.has_bad_sector = !repair_superblock(ring_.disk, ring_.offset) || ring_.has_skipped_slots;
+  has_bad_sector_ = !repair_superblock(ring_.disk, ring_.offset) || ring_.has_skipped_slots;
   ring_.lacks_checkpoint = !stored_released_key || !stored_acknowledged_key;
   const RecordKey released_key = std::min(stored_released_key.value_or(RecordKey{}), last_key_);
   ring_.acknowledged = find_cursor_after(std::clamp(acknowledged_key, released_key, last_key_));
@@ -201,7 +201,7 @@ void EventLog::skip_bad_slots() {
   }
   if (skipped_count > 0) {
     ring_.end_position += skipped_count;
-    ring_.has_bad_sector = true;
+    has_bad_sector_ = true;
     is_full_ = get_free_count() == 0;
   }
 }

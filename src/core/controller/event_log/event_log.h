@@ -60,7 +60,7 @@ class EventLog {
   // False if a command could not be logged now. The controller then stops its heartbeat.
   bool is_healthy() const { return is_open_ && !has_failed_ && !is_full_; }
   // This boot has had to do without a part of the ring, or a copy of the superblock.
-  bool has_bad_sector() const { return ring_.has_bad_sector; }
+  bool has_bad_sector() const { return has_bad_sector_; }
   // The ring can be read. A full ring is recovered and uploaded before it has space for the boot record.
   bool is_recovered() const { return is_recovered_; }
   // The `detail` of this boot's kBoot record, from when the ring is_recovered.
@@ -139,7 +139,6 @@ class EventLog {
     uint8_t failed_scan_count = 0;
     bool lacks_checkpoint : 1 = false;   // One was unreadable, and no receipt has replaced it.
     bool has_skipped_slots : 1 = false;  // This boot's records follow unreadable slots.
-    bool has_bad_sector : 1 = false;
     std::array<uint8_t, kMaxGroupCount * kLogSlotSize> buffer;
   };
 
@@ -163,8 +162,9 @@ class EventLog {
   bool has_lost_records_ = false;
   bool has_failed_ = false;
   bool is_full_ = false;
-  bool has_final_record_ = false;
-  bool closes_at_final_record_ = false;
+  bool has_bad_sector_ : 1 = false;
+  bool has_final_record_ : 1 = false;
+  bool closes_at_final_record_ : 1 = false;
   uint8_t buffered_count_ = 0;
 };
 
