@@ -52,6 +52,14 @@ TEST(Determinism, ResultsUnderFaultsDoNotDependOnTheThreadCount) {
   }
 }
 
+TEST(Determinism, TheThreadCountMayChangeDuringARun) {
+  RunSpecification specification{
+      .scenario_tables = format_mixed_faults(), .site_count = 520, .duration_h = 1};
+  const auto expected = hash_results(specification);
+  specification.thread_counts_by_minute = {4, 1, 7, 2, 2};
+  EXPECT_EQ(hash_results(specification), expected);
+}
+
 TEST(Determinism, ShortHopDelaysDoNotDependOnTheThreadCountEither) {
   for (const char* hop_delay_s : {"[0, 0]", "[0.3, 0.4]", "[6, 9]"}) {
     RunSpecification specification{

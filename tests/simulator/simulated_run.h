@@ -14,6 +14,7 @@
 #include "services/historian/historian_reader.h"
 #include "simulation/audit/evidence_rows.h"
 #include "simulation/harness/run_directory.h"
+#include "simulation/simulator/simulation.h"
 #include "simulation/simulator/simulator.h"
 
 namespace stormmesh::test {
@@ -29,6 +30,7 @@ struct RunSpecification {
   // In place of the generated storm: minutes, and the rain at every gauge from then on in mm/h.
   std::vector<std::pair<int, double>> rain_steps;
   bool may_rest = true;
+  std::vector<size_t> thread_counts_by_minute;  // If not empty, these repeat in place of `thread_count`.
 };
 
 // `sites` is the TOML that selects them, such as "fraction = 0.5".
@@ -52,14 +54,29 @@ inline City make_city(const RunSpecification& specification) {
   return parse_city(texts, {.seed = specification.seed, .duration_h = specification.duration_h});
 }
 
+inline RunSummary run_simulation(const City& city, const std::filesystem::path& output_directory,
+                                 const RunSpecification& specification) {
+  const RunOptions options{.output_directory = output_directory,
+                           .policy = specification.policy,
+                           .thread_count = specification.thread_count,
+                           .skips_idle_samples = specification.skips_idle_samples};
+  const std::vector<size_t>& thread_counts = specification.thread_counts_by_minute;
+  if (thread_counts.empty()) {
+    return simulate(city, options);
+  }
+  Simulation simulation(city, options);
+  while (!simulation.is_finished()) {
+    const size_t minute = simulation.get_plant().get_time_ms() / 60'000;
+    simulation.set_thread_count(thread_counts[minute % thread_counts.size()]);
+    simulation.step();
+  }
+  return simulation.finish();
+}
+
 class SimulatedRun {
  public:
   explicit SimulatedRun(const RunSpecification& specification)
-      : city(make_city(specification)),
-        summary(simulate(city, {.output_directory = directory.get_path(),
-                                .policy = specification.policy,
-                                .thread_count = specification.thread_count,
-                                .skips_idle_samples = specification.skips_idle_samples})) {}
+      : city(make_city(specification)), summary(run_simulation(city, directory.get_path(), specification)) {}
 
   template <typename Row>
   std::vector<Row> read_rows() const {

@@ -1,9 +1,38 @@
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <atomic>
+#include <new>
+
 #include "analysis/study/segment_executor.h"
+#include "platform/support/worker_pool.h"
 
 namespace stormmesh {
 namespace {
 
-// The forked processes share the city and its commissioning with their parent.
+// A counter that forked processes share with their parent.
+class SharedCounter {
+ public:
+  explicit SharedCounter(size_t initial_count) {
+    void* memory = mmap(nullptr, sizeof *count_, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    if (memory == MAP_FAILED) {
+      throw std::bad_alloc();
+    }
+    count_ = new (memory) std::atomic<size_t>(initial_count);
+  }
+  SharedCounter(const SharedCounter&) = delete;
+  SharedCounter& operator=(const SharedCounter&) = delete;
+  ~SharedCounter() { munmap(count_, sizeof *count_); }
+
+  size_t get_count() const { return *count_; }
+  void set_count(size_t count) { *count_ = count; }
+
+ private:
+  std::atomic<size_t>* count_;
+};
+
+// The forked processes share the city and its commissioning with their parent. While fewer segments run than
+// there are slots, they divide the slots among them as threads.
 class LocalExecutor final : public SegmentExecutor {
  public:
   LocalExecutor(const City& city, std::shared_ptr<const Commissioning> mesh_commissioning,
@@ -18,6 +47,9 @@ class LocalExecutor final : public SegmentExecutor {
     pool_.start_job({segment.format_name(), [&] { return compute_result(segment); }}, job_id);
   }
   std::optional<JobOutcome> wait_for_outcome(int timeout_ms) override {
+    // The caller has started every segment that it can.
+    const size_t slots_per_job = process_count_ / std::max<size_t>(pool_.get_job_count(), 1);
+    thread_count_.set_count(std::min(slots_per_job, get_default_thread_count()));
     return pool_.wait_for_outcome(timeout_ms);
   }
   void abandon_segments() override { pool_.kill_jobs(); }
@@ -31,8 +63,9 @@ class LocalExecutor final : public SegmentExecutor {
     if (!segment.source_name.empty()) {
       inputs.water_state = read_file_bytes(directory_.get_water_path(segment.source_name));
     }
-    const SegmentOutputs outputs = run_segment(city_, mesh_commissioning_, segment, std::move(inputs),
-                                               directory_.prepare_run_directory(segment));
+    const SegmentOutputs outputs =
+        run_segment(city_, mesh_commissioning_, segment, std::move(inputs),
+                    directory_.prepare_run_directory(segment), [this] { return thread_count_.get_count(); });
     replace_file_durably(directory_.get_water_path(segment.format_name()), outputs.water_state);
     directory_.release_run_directory(segment, outputs.result.has_passed_audit);
     return outputs.result;
@@ -42,6 +75,7 @@ class LocalExecutor final : public SegmentExecutor {
   std::shared_ptr<const Commissioning> mesh_commissioning_;
   const StudyDirectory& directory_;
   size_t process_count_;
+  SharedCounter thread_count_{1};  // Of each segment.
   ProcessPool pool_;
 };
 

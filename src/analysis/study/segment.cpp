@@ -16,6 +16,9 @@ namespace stormmesh {
 
 namespace {
 
+// A fraction of a second of wall time, and much longer than it takes to start threads.
+constexpr int64_t kThreadCountPeriodMs = 600'000;
+
 // Keeps the faults or orders that start within `segment`, on its clock.
 template <typename Event>
 std::vector<Event> shift_events(std::vector<Event> events, double Event::*time_s, const Segment& segment) {
@@ -100,7 +103,8 @@ class DischargeJoiner {
   std::map<uint32_t, size_t> last_indices_;  // By node, into `discharges_`.
 };
 
-void run_to_end(const City& city, int64_t start_ms, Simulation& simulation, SegmentResult& result) {
+void run_to_end(const City& city, int64_t start_ms, Simulation& simulation,
+                const ThreadCountGetter& get_thread_count, SegmentResult& result) {
   DischargeJoiner discharges(result.discharges);
   DischargeJoiner counted_discharges(result.counted_discharges);
   SpillMeter meter(city, [&](SpillMeter::Discharge discharge, bool is_counted) {
@@ -116,6 +120,9 @@ void run_to_end(const City& city, int64_t start_ms, Simulation& simulation, Segm
   result.initial_state = ruled_links.read_cut_state(simulation.get_plant().get_hydraulics());
   while (!simulation.is_finished()) {
     const int64_t period_start_ms = simulation.get_plant().get_time_ms();
+    if (get_thread_count && period_start_ms % kThreadCountPeriodMs == 0) {
+      simulation.set_thread_count(get_thread_count());
+    }
     simulation.step();
     const Plant& plant = simulation.get_plant();
     meter.record_period(period_start_ms, std::min(plant.get_time_ms(), duration_ms), plant.get_hydraulics());
@@ -155,12 +162,13 @@ City make_segment_city(const City& record, const Segment& segment, SegmentInputs
 
 SegmentOutputs run_segment(const City& record, std::shared_ptr<const Commissioning> mesh_commissioning,
                            const Segment& segment, SegmentInputs inputs,
-                           const std::filesystem::path& run_directory) {
+                           const std::filesystem::path& run_directory,
+                           const ThreadCountGetter& get_thread_count) {
   const City city = make_segment_city(record, segment, std::move(inputs));
   Simulation simulation(city, {.output_directory = run_directory, .policy = segment.policy},
                         segment.policy == Policy::kMesh ? std::move(mesh_commissioning) : nullptr);
   SegmentResult result;
-  run_to_end(city, segment.start_ms, simulation, result);
+  run_to_end(city, segment.start_ms, simulation, get_thread_count, result);
   const Plant& plant = simulation.get_plant();
   std::ranges::copy_if(plant.get_spill_meter().get_outfall_years(), std::back_inserter(result.outfall_years),
                        [](const SpillMeter::OutfallYear& year) { return year.volume_ml > 0; });

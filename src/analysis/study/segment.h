@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <string>
@@ -71,9 +72,14 @@ struct SegmentOutputs {
 
 City make_segment_city(const City& record, const Segment& segment, SegmentInputs inputs);
 
-// `mesh_commissioning` is of the whole record. The run's files stay in `run_directory`.
+// How many threads a segment may use now.
+using ThreadCountGetter = std::function<size_t()>;
+
+// `mesh_commissioning` is of the whole record. The run's files stay in `run_directory`. Without
+// `get_thread_count`, the segment runs on one thread.
 SegmentOutputs run_segment(const City& record, std::shared_ptr<const Commissioning> mesh_commissioning,
                            const Segment& segment, SegmentInputs inputs,
-                           const std::filesystem::path& run_directory);
+                           const std::filesystem::path& run_directory,
+                           const ThreadCountGetter& get_thread_count = {});
 
 }  // namespace stormmesh

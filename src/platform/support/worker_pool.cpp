@@ -58,19 +58,28 @@ size_t get_core_count() {
 
 size_t get_default_thread_count() { return std::min(get_core_count(), kMaxDefaultThreadCount); }
 
-WorkerPool::WorkerPool(size_t thread_count) : claims_(std::min(thread_count, get_core_count())) {
+WorkerPool::WorkerPool(size_t thread_count) { set_thread_count(thread_count); }
+
+WorkerPool::~WorkerPool() { stop_workers(); }
+
+void WorkerPool::set_thread_count(size_t thread_count) {
+  stop_workers();
+  is_stopping_ = false;
+  generation_ = 0;
+  claims_ = std::vector<Claim>(std::min(thread_count, get_core_count()));
   for (size_t thread_index = 1; thread_index < claims_.size(); ++thread_index) {
     workers_.emplace_back(&WorkerPool::run_worker, this, thread_index);
   }
 }
 
-WorkerPool::~WorkerPool() {
+void WorkerPool::stop_workers() {
   is_stopping_ = true;
   ++generation_;
   generation_.notify_all();
   for (std::thread& worker : workers_) {
     worker.join();
   }
+  workers_.clear();
 }
 
 void WorkerPool::run_on_each_thread(const std::function<void(size_t)>& task) {

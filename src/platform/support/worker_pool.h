@@ -21,6 +21,8 @@ class WorkerPool {
   ~WorkerPool();
 
   size_t get_thread_count() const { return workers_.size() + 1; }
+  // As the constructor. Call it between two calls of run_on_each_thread.
+  void set_thread_count(size_t thread_count);
 
   // Calls task(thread_index) once for each thread, the caller being index 0, and waits for all. The caller
   // takes over the call of a thread that is slow to start, as on a busy machine, so calls must not wait
@@ -33,6 +35,7 @@ class WorkerPool {
     std::atomic<uint32_t> generation{0};  // Of the last call that some thread has started for this index.
   };
 
+  void stop_workers();
   void run_worker(size_t thread_index);
   bool claim_task(size_t thread_index, uint32_t generation);
   void run_task(size_t thread_index);

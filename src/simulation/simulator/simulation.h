@@ -47,6 +47,8 @@ class Simulation {
   // Null unless the policy is Policy::kExternal.
   ExternalRule* find_external_rule() { return external_rule_ ? &*external_rule_ : nullptr; }
 
+  // Replaces RunOptions::thread_count from the next step on. No result depends on it.
+  void set_thread_count(size_t thread_count);
   // Runs one sample period. The run must not have finished.
   void step();
   // Call once, after the last step: drains the logs, audits the run and writes summary.json.
