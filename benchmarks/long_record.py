@@ -71,8 +71,8 @@ def list_segment_runs(directory: Path, start_unix_s: float) -> list[SegmentRun]:
     for path in (directory / "segments/results").glob("*.json"):
         stored = json.loads(path.read_text())
         end_s = path.stat().st_mtime - start_unix_s
-        runs.append(SegmentRun(path.stem, end_s - stored["result"]["summary"]["run"]["wall_s"], end_s,
-                               bool(stored["segment"]["source_name"])))
+        start_s = end_s - stored["result"]["summary"]["run"]["wall_s"]
+        runs.append(SegmentRun(path.stem, start_s, end_s, bool(stored["segment"]["source_name"])))
     return sorted(runs, key=lambda run: run.end_s)
 
 

@@ -190,6 +190,7 @@ overtaken starts with a status line that names its successor.
 - [harm-verdict](harm-verdict.md): One verdict on harm for all commands, with a third status, `undecided`.
 - [verdict-by-storm](verdict-by-storm.md): Judging each storm by itself, so that a long run cannot dilute harm.
 - [study-segments](study-segments.md): Running a decade in parallel segments, with a bound on the error at each cut.
+- [study-time](study-time.md): Where the time of a decade goes, against the limit of the hardware, and what did not shorten it.
 - [simulation-checkpoints](simulation-checkpoints.md): Resuming a long run from what outlasts a power cut.
 - [yearly-statistics](yearly-statistics.md): Statistics that stay right, and small, at any length of run.
 - [replay](replay.md): Estimating what control saved from a deployment's recorded rain.
