@@ -14,6 +14,7 @@ from typing import Any
 import pytest
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
+from analysis.dashboard import start_watcher  # noqa: E402
 from deployment.conftest import (HOST, PROGRAM, SPEED, TIMEOUT_S, Pilot, fetch_dashboard,  # noqa: E402, F401
                                  pilot, replace_text, run_program, wait_until)
 
@@ -101,6 +102,33 @@ def test_orders_pass_a_paused_historian_which_then_shows_them(pilot: Pilot) -> N
     wait_until(lambda: len(query_store(pilot, "historian", orders)) == 2)
     pilot.run_command("rotate-keys")
     pilot.send_order("release", "G_R2")
+
+
+def test_watch_shows_its_own_release_although_only_the_other_historian_has_it(
+        pilot: Pilot) -> None:  # noqa: F811
+    add_historian(pilot.path / "field.toml")
+    pilot.commission()
+    machine = shutil.copytree(pilot.deployment, pilot.path / "machine-1")
+    (machine / "historian.sqlite").symlink_to(pilot.deployment / "historian.sqlite")
+    start_historian(pilot, "historian-2")
+    pilot.start_everything()
+    run_program("account", "add", machine, "alice", "--role", "operator", "--no-password")
+    token = run_program("token", "add", machine, "alice", "test").stdout.strip()
+    headers = {"Authorization": f"Bearer {token}"}
+    with start_watcher(machine) as watcher:
+        def send_order(action: str, **fields: int) -> Any:
+            body = json.dumps({"asset": "G_N3", "action": action, "wait_s": TIMEOUT_S / 2, **fields})
+            return json.loads(watcher.send_request("/api/orders", "POST", body, **headers)[1])
+
+        def list_orders_in_force() -> list[int]:
+            orders = json.loads(watcher.send_request("/api/state", **headers)[1]).get("orders", [])
+            return [order["id"] for order in orders if "acknowledged_s" in order and "ended_s" not in order]
+
+        lockout_id = send_order("lockout")["id"]
+        wait_until(lambda: list_orders_in_force() == [lockout_id])
+        pilot.kill_program("historian")
+        assert send_order("release", order=lockout_id)["state"] == "acknowledged"
+        assert list_orders_in_force() == []
 
 
 def test_a_peer_stands_in_for_the_dead_one_of_two_gateways(pilot: Pilot) -> None:  # noqa: F811

@@ -19,6 +19,8 @@ constexpr std::chrono::milliseconds kSnapshotLifetime{1000};
 constexpr std::chrono::seconds kMaxRefreshDelay{3};
 // The next read starts this many times the duration of the last one before the expiry.
 constexpr int kRefreshLeadFactor = 3;
+// By then a historian has the release, or knows that it is cut off from the site.
+constexpr std::chrono::minutes kSentReleaseLifetime{15};
 constexpr std::chrono::seconds kSiteHistoryLifetime{2};
 constexpr std::string_view kEventsPath = "/api/events/";
 constexpr std::string_view kOrdersPath = "/api/orders";
@@ -141,7 +143,8 @@ std::optional<Dashboard::Snapshot> Dashboard::find_usable_snapshot(const Login& 
 
 Dashboard::Snapshot Dashboard::refresh_snapshot() {
   const Clock::time_point start = Clock::now();
-  const LiveState state = state_reader_.read_state();
+  LiveState state = state_reader_.read_state();
+  mark_sent_releases(state);
   PageJson description = describe_live_state(state, city_);
   description["network_id"] = obtain_page().network_id;
   Snapshot snapshot{.start_time = start,
@@ -154,6 +157,18 @@ Dashboard::Snapshot Dashboard::refresh_snapshot() {
   snapshot.refresh_time = snapshot.expiry - kRefreshLeadFactor * (end - start);
   const std::lock_guard lock(snapshot_mutex_);
   return snapshot_ = snapshot;
+}
+
+// The historian that took a release need not be the one whose store this dashboard reads.
+void Dashboard::mark_sent_releases(LiveState& state) {
+  const std::lock_guard lock(snapshot_mutex_);
+  std::erase_if(sent_releases_, [](const auto& entry) { return entry.second.expiry < Clock::now(); });
+  for (ActiveOrderStatus& order : state.active_orders) {
+    if (const auto release = sent_releases_.find(order.id);
+        release != sent_releases_.end() && order.ending_id == 0) {
+      order.ending_id = release->second.id;
+    }
+  }
 }
 
 HttpResponse Dashboard::obtain_site_history(std::string_view site_text, const Login& login) {
@@ -174,9 +189,14 @@ HttpResponse Dashboard::obtain_site_history(std::string_view site_text, const Lo
   return {200, kJsonType, site_histories_[site].json};
 }
 
-PageJson Dashboard::submit_order(const std::string& body, const Login& login) const {
+PageJson Dashboard::submit_order(const std::string& body, const Login& login) {
   const auto [order, acknowledgement_timeout] = parse_order_request(body, login);
   const OrderReceipt receipt = send_order(*source_->open_order_link(), order, acknowledgement_timeout);
+  if (receipt.target_id != 0 &&
+      (receipt.state == OrderState::kPending || receipt.state == OrderState::kAcknowledged)) {
+    const std::lock_guard lock(snapshot_mutex_);
+    sent_releases_[receipt.target_id] = {receipt.order_id, Clock::now() + kSentReleaseLifetime};
+  }
   log_line("order {}: {} {} by {}{}", receipt.order_id, get_order_action_name(order.action), order.asset,
            format_json(order.author),
            order.owner.empty() ? "" : " for the owner " + format_json(order.owner));

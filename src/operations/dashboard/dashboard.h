@@ -43,6 +43,11 @@ class Dashboard {
     Text html;
   };
 
+  struct SentRelease {
+    uint32_t id = 0;
+    Clock::time_point expiry;
+  };
+
   struct SiteHistory {
     Clock::time_point expiry;
     Text json;
@@ -56,17 +61,19 @@ class Dashboard {
   Snapshot refresh_snapshot();
   Page obtain_page();
   HttpResponse obtain_site_history(std::string_view site_text, const Login& login);
-  PageJson submit_order(const std::string& body, const Login& login) const;
+  PageJson submit_order(const std::string& body, const Login& login);
+  void mark_sent_releases(LiveState& state);
   PageJson submit_alarm_actions(const std::string& body, const Login& login, const Snapshot& snapshot) const;
 
   std::unique_ptr<WatchSource> source_;
   const City& city_;
   std::mutex page_mutex_;
   Page page_;
-  std::mutex snapshot_mutex_;  // Guards the next two and `early_refresh_`.
+  std::mutex snapshot_mutex_;  // Guards the next three and `early_refresh_`.
   Snapshot snapshot_;
   // By the name of a login: when its last order or alarm action was answered. It sees no earlier snapshot.
   std::map<std::string, Clock::time_point> change_times_;
+  std::map<uint32_t, SentRelease> sent_releases_;  // By the id of the order that it ends.
   std::mutex reader_mutex_;  // Guards the next one, and is locked before `snapshot_mutex_`.
   LiveStateReader state_reader_;
   std::mutex histories_mutex_;  // Guards the next two.

@@ -93,7 +93,7 @@ OrderReceipt send_order(OrderLink& link, const OperatorOrder& order,
                     "with the historian's disk; send it again",
                     answer->order_id, timeout_us / 1'000'000));
   }
-  return {answer->order_id, answer->state, answer->warning};
+  return {answer->order_id, answer->state, answer->warning, answer->target_id};
 }
 
 }  // namespace stormmesh

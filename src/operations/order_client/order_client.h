@@ -30,6 +30,7 @@ struct OrderReceipt {
   uint32_t order_id = 0;
   OrderState state = OrderState::kPending;  // The historian keeps sending a pending order.
   std::string warning;                      // See OrderAnswer.
+  uint32_t target_id = 0;                   // Likewise.
 };
 
 // Returns once the order is durable at the historian and at a gateway, and either it is in force or

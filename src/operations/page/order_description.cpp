@@ -61,10 +61,14 @@ PageJson describe_past_order(const StoredOrder& order, const OrderIndex& index) 
 // An order ends at its site before the historian can know, so it counts as ended once its end has been sent.
 PageJson describe_active_order(const ActiveOrderStatus& status, const OrdersById& orders) {
   PageJson json{{"acknowledged_s", status.since_ms / 1000}};
-  if (const auto ending_order = orders.find(status.ending_id); ending_order != orders.end()) {
-    json.update({{"ended_s", ending_order->second.submitted_ms / 1000},
-                 {"ended_by", status.ending_id},
-                 {"is_ending", true}});
+  if (status.ending_id != 0) {
+    // The store lacks an ending order that only another historian has.
+    const auto ending_order = orders.find(status.ending_id);
+    json.update(
+        {{"ended_s",
+          (ending_order == orders.end() ? status.since_ms : ending_order->second.submitted_ms) / 1000},
+         {"ended_by", status.ending_id},
+         {"is_ending", true}});
   } else if (status.obstacle != OrderObstacle::kNone) {
     json["obstacle"] = get_order_obstacle_name(status.obstacle);
   }
