@@ -110,11 +110,13 @@ def list_live_states(record: Record) -> list[Event]:
 
 
 def check_shown_lockouts(record: Record, findings: Findings) -> None:
-    """A page does not show a released lockout as in force: not if its own `watch` confirmed the release or
-    its historian has started since, and otherwise not after the time that detects a partition."""
+    """A page does not show a released lockout as in force: not to the crew whose release it has confirmed,
+    not if its historian has started since, and otherwise not after the time that detects a partition."""
     release_times_ms = find_release_times_ms(record)
-    release_watches = {order["time_ms"]: order["watch"]
-                       for order in list_orders(record, "release", "acknowledged")}
+    for page in record.events["own_page"]:
+        orders_in_force = page["state"].get("orders_in_force", [])
+        findings.check("viewer.own_release", all(release_times_ms.get(order_id) != page["release_ms"]
+                                                 for order_id, _ in orders_in_force), page)
     max_delay_ms = UNREACHABLE_MS + 1000 * STALL_TIMEOUT_S * record.get_speed()
     delays_ms = [0]
     for state in list_live_states(record):
@@ -124,10 +126,9 @@ def check_shown_lockouts(record: Record, findings: Findings) -> None:
             if action == "lockout":
                 delays_ms.append(state["sent_ms"] - released_ms)
                 findings.check("viewer.lockout_in_force", delays_ms[-1] <= 0 or (
-                    delays_ms[-1] <= max_delay_ms and released_ms > start_ms
-                    and release_watches[released_ms] != state["watch"]), "watch", state["watch"], "shows",
-                    order_id, "at", state["sent_ms"], "released at", released_ms)
-    findings.add_note("s at most for which the other page showed a released lockout", max(delays_ms) // 1000)
+                    delays_ms[-1] <= max_delay_ms and released_ms > start_ms), "watch", state["watch"],
+                    "shows", order_id, "at", state["sent_ms"], "released at", released_ms)
+    findings.add_note("s at most for which a page showed a released lockout", max(delays_ms) // 1000)
 
 
 def check_shown_spills(record: Record, findings: Findings) -> None:

@@ -83,20 +83,20 @@ class Clients:
                 if self.clock.read_ms() < time_ms + PLC_OBSERVATION_MS:
                     self.read_plc(asset)
 
-    def read_state(self, watch_index: int) -> None:
+    def read_state(self, watch_index: int, token: str) -> Event:
         sent_ms = self.clock.read_ms()
-        status, state = send_request(watch_index, "/api/state", self.viewer_token)
+        status, state = send_request(watch_index, "/api/state", token)
         fields = {} if status != 200 else {
             "phase": state["phase"], "missing_sites": state["missing_sites"], "spills": state["spills"],
             "orders_in_force": [[order["id"], order["action"]] for order in state["orders"]
                                 if "acknowledged_s" in order and not {"ended_s", "obstacle"} & order.keys()],
             "open_lockout_ids": [order["id"] for order in state["orders"]
                                  if order["action"] == "lockout" and "ended_s" not in order]}
-        self.history.append_event("state", sent_ms=sent_ms, watch=watch_index, status=status, **fields)
+        return self.history.append_event("state", sent_ms=sent_ms, watch=watch_index, status=status, **fields)
 
     def run_viewer(self, index: int) -> None:
         while not self.is_run_over.wait(random.uniform(1, 3)):
-            self.read_state(index % len(WATCH_PORTS))
+            self.read_state(index % len(WATCH_PORTS), self.viewer_token)
 
     def send_unauthorised_requests(self) -> None:
         order = {"asset": self.ranked_assets[0].name, "action": "lockout"}
@@ -155,6 +155,9 @@ class Crew:
             "order", sent_ms=sent_ms, crew=self.name, watch=index, asset=asset.name, action=action,
             status=status, **{key: receipt[key] for key in ("id", "state", "warning")}, **fields)
         self.clients.read_plc(asset)
+        if (action, event["state"]) == ("release", "acknowledged"):
+            state = self.clients.read_state(index, self.token)
+            self.clients.history.append_event("own_page", release_ms=event["time_ms"], state=state)
         return event
 
     def wait_randomly(self, min_ms: int, max_ms: int) -> bool:

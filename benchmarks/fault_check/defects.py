@@ -85,6 +85,11 @@ def get_last_state(record: Record) -> Event:
     return client_rules.list_live_states(record)[-1]
 
 
+def show_own_release_in_force(record: Record) -> None:
+    order_id, release_ms = next(iter(client_rules.find_release_times_ms(record).items()))
+    record.events["own_page"][0].update(release_ms=release_ms, state={"orders_in_force": [[order_id, ""]]})
+
+
 def change_actuations(record: Record, change: Callable[[Actuation], list[Actuation]]) -> None:
     record.run.set_actuations([altered for row in record.run.actuations for altered in change(row)])
 
@@ -188,6 +193,7 @@ DEFECTS: dict[str, Defect] = {
     "program.keeps_running": lambda record: record.events["exits"][0].update(statuses=[1]),
     "viewer.lockout_in_force": lambda record: get_last_state(record).update(
         orders_in_force=[[get_released_id(record), "lockout"]]),
+    "viewer.own_release": show_own_release_in_force,
     "viewer.spill_not_doubled": lambda record: get_last_state(record).update(
         spills=[{**spill, "total_ml": spill["total_ml"] + 1} for spill in get_last_state(record)["spills"]]),
     "viewer.spill_total": lambda record: get_last_state(record).update(spills=[], missing_sites=[]),

@@ -51,17 +51,11 @@ def print_service(record: Record) -> None:
     print(f"lockouts acknowledged after {statistics.median(delays_s):.0f} s (median), {max(delays_s):.0f} s")
 
 
-def list_undetected_defects(record: Record, checks_by_rule: dict[str, Check],
-                            findings: Findings) -> list[str]:
-    undetected_rules = []
-    for rule, plant_defect in DEFECTS.items():
-        altered, altered_findings = copy_record(record), Findings()
-        if rule in checks_by_rule:
-            plant_defect(altered)
-            checks_by_rule[rule](altered, altered_findings)
-        if altered_findings.violation_counts[rule] <= findings.violation_counts[rule]:
-            undetected_rules.append(rule)
-    return undetected_rules
+def count_planted_violations(record: Record, rule: str, check: Check) -> int:
+    altered, findings = copy_record(record), Findings()
+    DEFECTS[rule](altered)
+    check(altered, findings)
+    return findings.violation_counts[rule]
 
 
 def print_verdict(directory: Path) -> bool:
@@ -75,7 +69,8 @@ def print_verdict(directory: Path) -> bool:
     print_saving(record, directory)
     print_service(record)
     print(findings.format_report(), flush=True)
-    undetected_rules = list_undetected_defects(record, checks_by_rule, findings)
+    undetected_rules = [rule for rule in DEFECTS if rule not in checks_by_rule or count_planted_violations(
+        record, rule, checks_by_rule[rule]) <= findings.violation_counts[rule]]
     print(f"planted defects: {len(DEFECTS)}; not found: {undetected_rules}; "
           f"rules without one: {sorted(checks_by_rule.keys() - DEFECTS.keys())}")
     return not findings.violation_counts and not undetected_rules

@@ -1,5 +1,6 @@
 """P1: the limits that every applied command must keep."""
 
+import math
 from itertools import pairwise, product
 
 from findings import Findings
@@ -88,7 +89,7 @@ def check_pump(scenario: Scenario, run: Run, pump: Link, actuations: list[Actuat
 
 def check_command_preconditions(run: Run, site: str, findings: Findings) -> None:
     """A site commands nothing just after a reboot, or while it suspects its sensor."""
-    earliest_ms = 0
+    earliest_ms = -math.inf
     is_sensor_suspect = False
     for record in run.site_records[site]:
         if record.kind in ("boot", "gap"):
