@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 from findings import Findings
 
 from .history import MINUTE_MS, Event
-from .record import Key, Record, Row, apply_snapshot, parse_row
+from .record import Key, Record, Row, parse_row
 
 # Later records may still be on their way when the run ends, 10 minutes after the storm.
 DELIVERED_AFTER_STORM_MS = 2 * MINUTE_MS
@@ -46,16 +46,19 @@ def check_completeness(record: Record, findings: Findings) -> None:
     any store had shown as final before that start."""
     final_rows = find_final_rows(record)
     names = record.get_site_names()
-    stores: dict[str, dict[Key, Row]] = defaultdict(dict)
+    required_keys = {start["time_ms"]: {key for key, (time_ms, _) in final_rows.items()
+                                        if time_ms < start["time_ms"]}
+                     for start in record.events["start"] if start["machine"] in record.stores}
+    stored_keys: dict[str, set[Key]] = defaultdict(set)
     for snapshot in record.events["store"]:
         machine = snapshot["machine"]
-        rows = stores[machine]
-        apply_snapshot(rows, snapshot)
+        keys = stored_keys[machine]
+        keys.difference_update(row.key for row in map(parse_row, snapshot["removed"]))
+        keys.update(row.key for row in map(parse_row, snapshot["added"]) if row.kind != "gap")
         start_ms = record.find_last_start_ms(machine, snapshot["sent_ms"])
         if not 0 < start_ms < snapshot["heartbeat_ms"]:
             continue
-        missing_keys = {key[0]: key for key, (time_ms, _) in final_rows.items()
-                        if time_ms < start_ms and (key not in rows or rows[key].kind == "gap")}
+        missing_keys = {key[0]: key for key in required_keys[start_ms] - keys}
         findings.add_note("snapshots of a restarted store that still lacked records", bool(missing_keys))
         for name in set(names) - {names[index] for index in snapshot["lacking_sites"]}:
             findings.check("historian.complete_is_true", name not in missing_keys, machine, "at",
