@@ -64,8 +64,7 @@ Actuators::Actuators(const City& city, const SiteOrder& order)
       const bool is_pump = link.kind == LinkKind::kPump;
       const bool has_cut_out = is_pump && link.pump.shutoff_depth_m > 0 && link.from_node == site.node;
       level_switches_.push_back(
-          {.node = site.node,
-           .cut_out_depth_m =
+          {.cut_out_depth_m =
                has_cut_out ? static_cast<float>(kDryRunFraction * link.pump.shutoff_depth_m) : -1,
            .float_depth_m = static_cast<float>(site.max_depth_m) + kFloatMarginM});
       drives_.push_back({.link = actuator.link,
@@ -198,13 +197,16 @@ void Actuators::update_latch(uint32_t actuator) {
 
 void Actuators::read_initial_positions(const Hydraulics& hydraulics) {
   const std::span<const float> settings = hydraulics.get_link_settings();
+  const NodeDepths depths_m = hydraulics.get_node_depths_m();
   probes_.clear();
   next_override_check_ms_ = 0;
   for (uint32_t actuator = 0; actuator < drives_.size(); ++actuator) {
     Drive& drive = drives_[actuator];
     drive.position = std::min(settings[drive.link], 1.0F);
     probes_.push_back({drive.link, drive.position});
-    level_switches_[actuator].active = level_switches_[actuator].find_active(hydraulics.get_node_depths_m());
+    LevelSwitches& switches = level_switches_[actuator];
+    switches.depth_index = depths_m.indices[drive.node];
+    switches.active = switches.find_active(depths_m.values_m);
     update_reading(actuator);
   }
 }
@@ -255,7 +257,7 @@ void Actuators::observe_links(int64_t time_ms, const Hydraulics& hydraulics) {
     }
     ++actuator;
   }
-  check_level_switches(hydraulics.get_node_depths_m());
+  check_level_switches(hydraulics.get_node_depths_m().values_m);
   if (time_ms >= next_heartbeat_check_ms_) {
     check_heartbeats(time_ms);
   }
@@ -264,23 +266,23 @@ void Actuators::observe_links(int64_t time_ms, const Hydraulics& hydraulics) {
   }
 }
 
-LevelSwitch Actuators::LevelSwitches::find_active(const NodeDepths& depths_m) const {
-  const float depth_m = depths_m[node];
+LevelSwitch Actuators::LevelSwitches::find_active(std::span<const float> depths_m) const {
+  const float depth_m = depths_m[depth_index];
   if (depth_m <= cut_out_depth_m) {
     return LevelSwitch::kCutOut;
   }
   return depth_m >= float_depth_m ? LevelSwitch::kFloat : LevelSwitch::kNone;
 }
 
-void Actuators::check_level_switches(const NodeDepths& depths_m) {
+void Actuators::check_level_switches(std::span<const float> depths_m) {
   constexpr uint32_t kCutOutPeriodCount = kCutOutDelay / kSamplePeriod;
-  for (uint32_t actuator = 0; actuator < level_switches_.size(); ++actuator) {
-    LevelSwitches& switches = level_switches_[actuator];
+  for (LevelSwitches& switches : level_switches_) {
     const LevelSwitch active = switches.find_active(depths_m);
     if (active == LevelSwitch::kNone && switches.active == active) [[likely]] {
       continue;
     }
     switches.active = active;
+    const auto actuator = static_cast<uint32_t>(&switches - level_switches_.data());
     Drive& drive = drives_[actuator];
     uint32_t& dry_sample_count = registers_[actuator].dry_sample_count;
     dry_sample_count = active == LevelSwitch::kCutOut ? dry_sample_count + 1 : 0;

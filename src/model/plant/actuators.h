@@ -140,12 +140,12 @@ class Actuators {
   };
 
   struct LevelSwitches {
-    uint32_t node;
     float cut_out_depth_m;  // Negative for a gate, and for a pump that the model gives no stop depth.
     float float_depth_m;
+    uint32_t depth_index = 0;  // Into NodeDepths::values_m.
     LevelSwitch active = LevelSwitch::kNone;
 
-    LevelSwitch find_active(const NodeDepths& depths_m) const;
+    LevelSwitch find_active(std::span<const float> depths_m) const;
   };
 
   uint32_t get_first_reading(SiteIndex site) const { return drives_[first_actuator_[site]].reading; }
@@ -155,7 +155,7 @@ class Actuators {
   void update_latch(uint32_t actuator);
   void drive_link(uint32_t actuator, Hydraulics& hydraulics) const;
   void meter_movement(uint32_t actuator, float position, int64_t time_ms);
-  void check_level_switches(const NodeDepths& depths_m);
+  void check_level_switches(std::span<const float> depths_m);
   void check_heartbeats(int64_t time_ms);
   void expire_overrides(int64_t time_ms);
   void trip_fail_safe(uint32_t actuator);

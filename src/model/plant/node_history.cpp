@@ -5,6 +5,20 @@
 #include <limits>
 
 namespace stormmesh {
+namespace {
+
+[[gnu::target_clones("avx2", "default")]] void record_depths(std::span<const float> depths_m,
+                                                             const float* limits_m,
+                                                             float* __restrict peak_depths_m,
+                                                             int32_t* __restrict over_limit_period_counts) {
+  for (size_t index = 0; index < depths_m.size(); ++index) {
+    const float depth_m = depths_m[index];
+    peak_depths_m[index] = depth_m > peak_depths_m[index] ? depth_m : peak_depths_m[index];
+    over_limit_period_counts[index] += depth_m > limits_m[index] ? 1 : 0;
+  }
+}
+
+}  // namespace
 
 NodeHistory::NodeHistory(const City& city, const Hydraulics& hydraulics)
     : hydraulics_(hydraulics),
@@ -22,12 +36,8 @@ NodeHistory::NodeHistory(const City& city, const Hydraulics& hydraulics)
 void NodeHistory::record_initial_depths() { std::ranges::copy(depths_m_.values_m, peak_depths_m_.begin()); }
 
 void NodeHistory::record_period() {
-  const std::span<const float> depths_m = depths_m_.values_m;
-  for (size_t index = 0; index < depths_m.size(); ++index) {
-    const float depth_m = depths_m[index];
-    peak_depths_m_[index] = depth_m > peak_depths_m_[index] ? depth_m : peak_depths_m_[index];
-    over_limit_period_counts_[index] += depth_m > limits_m_[index] ? 1 : 0;
-  }
+  record_depths(depths_m_.values_m, limits_m_.data(), peak_depths_m_.data(),
+                over_limit_period_counts_.data());
   for (size_t index = 0; index < outfall_conduits_.size(); ++index) {
     const OutfallConduit& conduit = outfall_conduits_[index];
     if (const double flow_m3s = std::abs(hydraulics_.get_link_flow_m3s(conduit.link));
