@@ -4,6 +4,7 @@
 #include "common/reported_backup.h"
 #include "services/historian/integrity/checked_tables.h"
 #include "services/historian/integrity/record_repair.h"
+#include "services/historian/orders/order_table.h"
 #include "services/historian/store/level_table.h"
 #include "store/read_counter.h"
 #include "store/test_stores.h"
@@ -258,6 +259,24 @@ TEST_F(LargeFile, P2AMalformedPageOfAnyTableSetsItAside) {
         },
         testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("has been moved")));
     store.historian.reset();
+  }
+}
+
+// The orders of a large file are read on another thread, while their rows may still await a repair.
+TEST(LargeStore, AStartHasItsLockoutAlsoIfItsRowIsRepairedMeanwhile) {
+  const TemporaryDirectory directory;
+  TestHistorian store(directory.get_path() / "historian.sqlite");
+  store.commit_readings(1, 3);
+  const OrderRequest lockout{.site = 0, .action = OrderAction::kLockout, .author = "alice", .request_id = 7};
+  const StoredOrder order = store.historian->submit_order(0, lockout).value();
+  back_up_and_report(store.location, directory.get_path() / "backup");
+  run_sql(store.location, "CREATE TABLE padding AS SELECT zeroblob(40000000)");
+  for (const char* sql : {"SELECT 1", "UPDATE orders SET submitted_ms = submitted_ms + 64"}) {
+    store.historian.reset();
+    run_sql(store.location, sql);
+    store.restart();
+    const StoredOrder repeated = store.historian->submit_order(5000, lockout).value();
+    EXPECT_EQ(std::pair(repeated.id, repeated.submitted_ms), std::pair(order.id, order.submitted_ms));
   }
 }
 

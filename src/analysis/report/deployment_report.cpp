@@ -1,6 +1,7 @@
 #include "analysis/report/deployment_report.h"
 
 #include <array>
+#include <future>
 #include <map>
 
 #include "analysis/report/deployment_history.h"
@@ -63,34 +64,49 @@ std::vector<SiteIndex> list_mapped_gauges(const Deployment& deployment) {
   return sites;
 }
 
+struct LogSummary {
+  std::map<size_t, SiteCounts> counts;
+  RevocationCounter revocations;
+  LogVerification verification;
+};
+
+// It reads every record of `period`, which is half of a report's work, so it has a connection of its own.
+LogSummary summarise_logs(const StoreLocation& location, TimeRange period) {
+  Database database = open_input_store(location, StoreAccess::kReadOnly);
+  database.get_connection().begin_snapshot();
+  LogSummary summary;
+  summary.verification = read_log_verification(database, period, [&](const RecordRow& row) {
+    const StoredRecord& stored = row.stored;
+    if (row.is_damaged()) {
+      throw DamagedRecordError(database.get_connection().get_name(), stored.site, stored.record.key);
+    }
+    summary.revocations.add_record(stored);
+    SiteCounts& site_counts = summary.counts[stored.site];
+    ++site_counts.by_kind.at(static_cast<size_t>(stored.record.kind));
+    site_counts.last_record_ms = stored.record.time_ms;
+  });
+  return summary;
+}
+
 }  // namespace
 
 std::vector<std::filesystem::path> write_deployment_report(const std::filesystem::path& directory,
                                                            const PeriodOptions& period_options,
                                                            const std::filesystem::path& output_directory) {
   const Deployment deployment(directory);
+  std::future<std::vector<SiteIndex>> mapped_gauges =
+      std::async(std::launch::async, list_mapped_gauges, std::cref(deployment));
   const DeploymentHistory history(deployment, period_options);
   const HistorianReader& reader = history.get_reader();
   const Catalogue& catalogue = history.get_catalogue();
   const TimeRange period = history.get_period();
+  std::future<LogSummary> pending_summary = std::async(
+      std::launch::async, summarise_logs, reader.get_database().get_location(), history.get_record_period());
   std::vector<GaugeRain> gauges = history.read_rain(period);
-  add_silent_gauges(reader.get_database(), period, list_mapped_gauges(deployment), gauges);
+  add_silent_gauges(reader.get_database(), period, mapped_gauges.get(), gauges);
   const SpillReturn spill_return{catalogue, deployment.get_record().calendar.start_unix_s, period,
                                  history.read_spills(), std::move(gauges)};
-  std::map<size_t, SiteCounts> counts;
-  RevocationCounter revocations;
-  const LogVerification verification =
-      read_log_verification(reader.get_database(), history.get_record_period(), [&](const RecordRow& row) {
-        const StoredRecord& stored = row.stored;
-        if (row.is_damaged()) {
-          throw DamagedRecordError(reader.get_database().get_connection().get_name(), stored.site,
-                                   stored.record.key);
-        }
-        revocations.add_record(stored);
-        SiteCounts& site_counts = counts[stored.site];
-        ++site_counts.by_kind.at(static_cast<size_t>(stored.record.kind));
-        site_counts.last_record_ms = stored.record.time_ms;
-      });
+  auto [counts, revocations, verification] = pending_summary.get();
 
   const int64_t duration_ms = period.to_ms - period.from_ms;
   const int64_t start_unix_s = spill_return.start_unix_s + period.from_ms / 1000;

@@ -10,6 +10,8 @@ namespace {
 // A gauge logs at the full minute after a tip, and otherwise at each full hour. A missed sample delays that.
 constexpr int64_t kTipPeriodMs = 60'000;
 constexpr int64_t kMaxRecordPeriodMs = kHourLengthMs + kTipPeriodMs;
+// Around the usual period: a spill of two days across its edge, the day before that, and a day of context.
+constexpr int64_t kSearchMarginMs = 4 * kDayLengthMs;
 
 // A clock that was set back gives intervals without a length, so that no rain is lost.
 void append_intervals(const std::optional<Record>& previous, const Record& record, int64_t origin_ms,
@@ -63,8 +65,8 @@ RainTotal GaugeRain::sum_rain(TimeRange period) const {
 
 void RainReader::scan_records(TimeRange range, const RecordVisitor& visit) {
   if (range.from_ms < cached_range_.from_ms || range.to_ms > cached_range_.to_ms) {
-    const TimeRange searched{std::min(range.from_ms, usual_period_.from_ms - kDayLengthMs),
-                             std::max(range.to_ms, usual_period_.to_ms + kDayLengthMs)};
+    const TimeRange searched{std::min(range.from_ms, usual_period_.from_ms - kSearchMarginMs),
+                             std::max(range.to_ms, usual_period_.to_ms + kSearchMarginMs)};
     std::vector<StoredRecord> records;
     database_.scan_records({.kind = RecordKind::kRain, .period = searched},
                            [&](const StoredRecord& stored) { records.push_back(stored); });

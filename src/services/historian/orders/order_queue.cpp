@@ -26,11 +26,9 @@ constexpr int64_t kCopyRenewalPeriodMs = 86'400'000;
 
 }  // namespace
 
-OrderQueue::OrderQueue(Database& database, const Catalogue& catalogue, const HistorianOptions& options)
-    : database_(database),
-      catalogue_(catalogue),
-      options_(options),
-      actuators_(read_repaired_orders(database)) {
+OrderQueue::OrderQueue(Database& database, const Catalogue& catalogue, const HistorianOptions& options,
+                       std::map<ActuatorId, ActuatorOrders> stored_orders)
+    : database_(database), catalogue_(catalogue), options_(options), actuators_(std::move(stored_orders)) {
   Transaction transaction(database_);
   resume_overrides();
   for (auto& [actuator, entry] : actuators_) {

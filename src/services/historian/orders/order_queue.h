@@ -29,7 +29,8 @@ namespace stormmesh {
 
 class OrderQueue {
  public:
-  OrderQueue(Database& database, const Catalogue& catalogue, const HistorianOptions& options);
+  OrderQueue(Database& database, const Catalogue& catalogue, const HistorianOptions& options,
+             std::map<ActuatorId, ActuatorOrders> stored_orders);
 
   const ActuatorOrders& get_entry(ActuatorId actuator) { return actuators_[actuator]; }
   // Null for an unknown order.

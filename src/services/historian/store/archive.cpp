@@ -17,11 +17,46 @@ namespace {
 // meanwhile.
 constexpr int64_t kRingRepairMs = 1'800'000;
 
+// Below this, a thread would save only milliseconds.
+constexpr uintmax_t kMinPrefetchedByteCount = 32 << 20;
+
+using StoredOrders = std::map<ActuatorId, ActuatorOrders>;
+
+// Years of orders take as long to load as all else at a boot, so a second connection reads them meanwhile. If
+// it finds their rows intact, nothing before the OrderQueue changes them. See
+// journal/five-years-of-history.md.
+std::future<StoredOrders> prefetch_orders(Database& database) {
+  const auto* path = std::get_if<std::filesystem::path>(&database.get_location());
+  if (path == nullptr || file_size(*path) < kMinPrefetchedByteCount ||
+      query_integer(database, "PRAGMA user_version") != kSchemaVersion) {
+    return {};
+  }
+  return std::async(std::launch::async, [path = *path] {
+    Database reader(path, StoreAccess::kReadOnly);
+    reader.get_connection().begin_snapshot();
+    return read_actuator_orders(reader);
+  });
+}
+
+StoredOrders take_orders(Database& database, std::future<StoredOrders>& prefetched_orders) {
+  try {
+    if (prefetched_orders.valid()) {
+      return prefetched_orders.get();
+    }
+  } catch (const std::runtime_error&) {
+    // It has met rows that have been repaired since.
+  }
+  return read_repaired_orders(database);
+}
+
 Database open_database(const StoreLocation& location, const Catalogue& catalogue,
-                       const HistorianOptions& options) {
+                       const HistorianOptions& options, std::future<StoredOrders>& prefetched_orders) {
   Database database(location, options.has_readers ? StoreAccess::kHistorian : StoreAccess::kSimulation);
+  std::future<StoredOrders> orders =
+      options.has_readers ? prefetch_orders(database) : std::future<StoredOrders>();
   prepare_database(database, catalogue, options.keys.deployment_id);
   database.count_commits();
+  prefetched_orders = std::move(orders);
   return database;
 }
 
@@ -36,7 +71,7 @@ uint32_t find_final_epoch(Database& database, SiteIndex site, RecordKey last_key
 }  // namespace
 
 Archive::Archive(const StoreLocation& location, const Catalogue& catalogue, const HistorianOptions& options)
-    : database_(open_database(location, catalogue, options)),
+    : database_(open_database(location, catalogue, options, prefetched_orders_)),
       repaired_sites_(repair_damaged_sites(database_, catalogue.size())),
       repair_end_ms_(repaired_sites_.empty() ? INT64_MIN : options.boot_ms + kRingRepairMs),
       store_(database_, catalogue.size()),
@@ -46,7 +81,7 @@ Archive::Archive(const StoreLocation& location, const Catalogue& catalogue, cons
       meters_(database_),
       meter_registry_(catalogue, options.has_readers),
       previous_clock_offset_ms_(read_clock_offset_ms(database_, options.clock_origin.id)),
-      orders_(database_, catalogue, options),
+      orders_(database_, catalogue, options, take_orders(database_, prefetched_orders_)),
       catch_up_(database_, catalogue, statuses_) {
   std::vector<std::vector<MeterLedger>> ledgers = read_meter_ledgers(database_);
   const bool is_resumed = options.resumed_heartbeat_ms == read_stored_completeness(database_).heartbeat_ms;

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <future>
 #include <span>
 #include <vector>
 
@@ -77,6 +78,7 @@ class Archive {
   void report_meter_steps(int64_t now_ms, SiteIndex index);
   void store_site(int64_t now_ms, SiteIndex index);
 
+  std::future<std::map<ActuatorId, ActuatorOrders>> prefetched_orders_;  // Until `orders_` exists.
   Database database_;
   std::vector<RepairedSite> repaired_sites_;  // Until the first commit.
   int64_t repair_end_ms_;
