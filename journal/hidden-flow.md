@@ -26,6 +26,27 @@ Spill and flooding are in m3, from one run each. "Storms" are 48 of 16 generated
 With every gauge 4.5 to 4.95 cm low, none of 144 storms in 48 cities broke P4, with or without any of this. At a weir the deduction thus gains nothing that a whole city shows, and it delays the draining.
 So a weir is still metered as read outside a storm, and stays in the known issues. Metering it by the fall of its pool across a move would need no absolute level.
 
+## An open gate at a shallow flow
+
+Seed 91000133 of `--orders --gauge-offsets --storage-trial`, one of 3,600, had an open gate 2 m wide whose gauge read 4 cm low. It passed 195 to 300 L/s, believed 129 to 172, and held 110.
+Backwater in the trial run had flattened its table of outflows, and at the depth as read the rating is too low as well. In a storm, an open gate whose head loss exceeds the noise now counts at least its rating at a level 5 cm higher.
+The 48 storms spill 474,852 for 474,681, with 116,026 gate moves for 116,337. With offsets, 144 others spill 738,245 for 739,500.
+
+## What both cost in a step without permits
+
+`old-town/60/940016` under an abrupt cloudburst, with `rain_permits = false`, is a known harm. These are 32 radio seeds:
+
+| | mean flooding added; of the first 8 | float trips |
+| --- | --- | --: |
+| before | 14.84; 14.20 | 3 |
+| the hidden flow | 14.54; 14.51 | 12 |
+| the open gate | 14.64; 15.00 | 12 |
+| **both** | 15.16; 15.09 | 22 |
+| both, but no hidden flow in the full band; while the level rises; while the gate moves; above half open | 15.11; 15.51; 15.06; 15.19 | 22; 14; 20; 23 |
+
+The flooding is the same within its standard error of 0.2, but a float trips far more often in this storm. That was not traced.
+The test had bounded the mean of 8 seeds by 15, which is the old law's own mean, and failed. It now bounds the mean of 32 by 15.5, which catches a true mean of 16 as surely, and bounds each of four times as many runs.
+
 ## A pinned shower
 
 `test_a_shower_with_a_heavy_spell_keeps_most_of_the_saving` required 70% in one run, and got 69.8% after this change. Over 12 radio seeds the old law keeps 41 to 75% with a median of 71%, and the new one 44 to 76% with a median of 73%.

@@ -1,4 +1,4 @@
-# Three failures of P4's true flows, each in about one seed of several thousand
+# Four failures of P4, each in about one seed of several thousand
 
 ## A reboot forgot a pump station's excess
 
@@ -26,3 +26,8 @@ This one took three, so the well offered 306 L/s with pumps of 243. The same tes
 | in one step (before) | 418,296 |
 | in any number, for conduits | 418,296 |
 | **in any number, for every link** | **416,300** |
+
+## Two gates at different positions counted as one that moved
+
+Seed 91000208 of `--orders --gauge-offsets --storage-trial`. One gate was overridden at 0.63 and its sibling was open. The law followed the wear of the available gate, but during a handover that of the first.
+Each short revocation thus counted as two reversals, and the site stayed handed over for half an hour with no cause. It now goes on following the gate that was available last.

@@ -121,6 +121,20 @@ TEST(GateControl, P4HoldsAtADrownedGateWhoseGaugesErrInOppositeDirections) {
   }
 }
 
+TEST(GateControl, AGateThatComesAndGoesBesideALockedOneUsesNoReversal) {
+  TestTank tank({make_gate(), make_gate()});
+  tank.readings[1].position = tank.readings[1].target = 1;
+  tank.readings[0].is_locked_out = true;
+  tank.set_downstream_state(1, 0);
+  for (int count = 0; count < 20; ++count) {
+    tank.readings[1].is_locked_out = count % 2 == 0;
+    tank.run(30, 0.01F);
+  }
+  tank.set_downstream_state(1, kFullPressure);
+  tank.run(600, 0.05F);
+  EXPECT_LT(tank.readings[1].position, 0.05F);
+}
+
 TEST(PumpControl, P4ABootAfterAnEarlierCommandWaitsUntilTheAllocationHasCoveredARun) {
   for (const uint32_t sequence : {0, 7}) {
     TestTank tank({make_pump(0.3F)});

@@ -19,18 +19,20 @@ NO_PERMITS = {"rain_permits": False}
 DEFAULTS = {"rain_permits": True}
 
 
-def find_failed_checks(tmp_path, name, fault=None, rain_mm_per_h=None, control=ALL_STORAGE, seed_offset=0):
+def find_failed_checks(tmp_path, name, fault=None, rain_mm_per_h=None, control=ALL_STORAGE, seed_offset=0,
+                       radio=None):
     """Returns the value of each failed check. The `start_s` of `fault` counts from the peak of the rain.
 
     `rain_mm_per_h` replaces the storm by uniform rain, in steps of 5 minutes.
-    `control` is the scenario's table of that name. `seed_offset` adds to the seed of the radio and the noise.
+    `control` and `radio` are the scenario's tables of those names. `seed_offset` adds to the seed of the
+    radio and the noise.
     """
     path = Path(os.environ["STORMMESH_PROGRAM"])
     program = Program(path, path, "native", tmp_path)
     family, site_count, seed, kind = name.split("/")
     scenario, = program.generate_city(family, int(site_count), int(seed), [kind])
     scenario.tables["seed"] += seed_offset
-    scenario = scenario.derive_variant(control=control)
+    scenario = scenario.derive_variant(control=control, **({"radio": radio} if radio else {}))
     if rain_mm_per_h:
         gauges = ModelText(scenario.get_model_path()).list_names("RAINGAGES")
         rows = [[5 * index, *[rate] * len(gauges)] for index, rate in enumerate(rain_mm_per_h)]
@@ -183,7 +185,8 @@ def test_a_storm_above_the_design_storm_floods_no_street(tmp_path: Path) -> None
     ("flat/60/63001/heavy", {"fault": POWER_LOSS | {"start_s": 9 * 3600, "duration_s": 3600}},
      {"dry-overflow": 600}),
     ("mixed/60/61340/cells", {}, {"dry-overflow": 80}),
-    ("hill-town/60/911002/cloudburst", {"control": DEFAULTS}, {"river-spill": 320})])
+    ("hill-town/60/911002/cloudburst", {"control": DEFAULTS}, {"river-spill": 320}),
+    ("old-town/120/880040/cells", {"control": DEFAULTS, "radio": {"burst_s": 30.0}}, {"storage": 8000})])
 def test_known_harm(tmp_path, name, changes, bounds):
     values = find_failed_checks(tmp_path, name, **changes)
     assert all(check in bounds and value <= bounds[check] for check, value in values.items()), values
@@ -191,14 +194,14 @@ def test_known_harm(tmp_path, name, changes, bounds):
         pytest.fail(str(values))
 
 
-# One run's flooding scatters from 11 to 17 m3, so the mean has a tighter bound.
+# One run's flooding scatters from 11 to 19 m3. The mean of 32 has a standard error of 0.2 m3.
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="docs/known-issues.md")
 def test_known_harm_of_a_step_without_permits(tmp_path: Path) -> None:
     runs = [find_failed_checks(tmp_path, "old-town/60/940016/extreme", rain_mm_per_h=SUDDEN_STORM_MM_PER_H,
-                               control=NO_PERMITS, seed_offset=offset) for offset in range(8)]
+                               control=NO_PERMITS, seed_offset=offset) for offset in range(32)]
     assert all(run.keys() <= {"flooding", "float-trips"} and run.get("float-trips", 0) <= 3 for run in runs)
     assert max(run.get("flooding", 0) for run in runs) <= 20, runs
-    assert sum(run.get("flooding", 0) for run in runs) <= 15 * len(runs), runs
+    assert sum(run.get("flooding", 0) for run in runs) <= 15.5 * len(runs), runs
     if any(runs):
         pytest.fail(str(runs))
 

@@ -88,8 +88,7 @@ class GateGroup {
     const float flow_m3s = has_waiver ? std::max(root * std::sqrt(config.outflows_m3s.interpolate(depth_m)),
                                                  estimate_dry_flow_m3s())
                                       : root * root;
-    return std::min(std::max({flow_m3s, is_wet ? input_.state.outflow_m3s : compute_min_open_flow_m3s(),
-                              compute_through_flow_m3s()}),
+    return std::min(std::max({flow_m3s, compute_min_open_flow_m3s(is_wet), compute_through_flow_m3s()}),
                     compute_flow_m3s(1));
   }
 
@@ -191,11 +190,22 @@ class GateGroup {
     return flow_m3s;
   }
 
-  // The rated flow at the least head that the gauges' errors allow. ReachConfig::outflows_m3s can be lower,
-  // where backwater raised the level in the trial run.
-  float compute_min_open_flow_m3s() const {
-    return sum_rated_flows_m3s(input_.reach, input_.sample, gates_, input_.state.depth_m - kMaxGaugeErrorM,
-                               -kMaxGaugeErrorM, [](const ActuatorReading&) { return 1.0F; });
+  // By the rating, because ReachConfig::outflows_m3s can be lower where backwater raised the level in the
+  // trial run. A shallow flow has the least head that the gauges' errors allow. In a storm, a head loss above
+  // the noise counts with a gauge that reads low.
+  float compute_min_open_flow_m3s(bool is_wet) const {
+    const ReachState& state = input_.state;
+    const auto compute_m3s = [&](float error_m, float outlet_offset_m) {
+      return sum_rated_flows_m3s(input_.reach, input_.sample, gates_, state.depth_m + error_m,
+                                 outlet_offset_m, [](const ActuatorReading&) { return 1.0F; });
+    };
+    if (!is_wet) {
+      return compute_m3s(-kMaxGaugeErrorM, -kMaxGaugeErrorM);
+    }
+    return input_.plan.is_storm && state.outflow_m3s > state.outflow_error_m3s
+               ? std::max(state.outflow_m3s,
+                          compute_m3s(kMaxGaugeErrorM, state.outlet_noise_m) / (1 + kMeteringFraction / 2))
+               : state.outflow_m3s;
   }
 
   // What the branches release in a storm, less what fills the reach. No error of a gauge hides that.

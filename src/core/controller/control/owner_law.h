@@ -52,6 +52,7 @@ class OwnerLaw {
     PumpDriver pump_driver;
     ActuatorMask gates = 0;
     ActuatorMask pumps = 0;
+    ActuatorMask worn_gates = 0;  // Those whose wear is followed: the last that were available.
   };
 
   DriveResult drive_actuators(const Sample& sample, ReleasePlan plan, float elapsed_s, Proposal& proposal);
