@@ -129,6 +129,14 @@ TEST(LayoutTest, BindsLoopbackOnlyIfEveryHostIsLoopback) {
             INADDR_ANY);
 }
 
+TEST(LayoutTest, ShardCountFollowsTheDatagramsOfAPeriod) {
+  const std::vector<Site> sites = make_tree(2400);
+  EXPECT_EQ(make_layout(1, sites).get_shard_count(), 8U) << "the plant's own sites get no bundles";
+  EXPECT_EQ(make_layout(50, sites).get_shard_count(), 1U);
+  EXPECT_EQ(make_layout(500, sites, {.is_dedicated = true}).get_shard_count(), 2U);
+  EXPECT_EQ(make_layout(1000, sites, {.is_dedicated = true}).get_shard_count(), 4U);
+}
+
 TEST(SampleGroupsTest, EachSiteIsInOneGroupOfItsMachineAndOwnersComeFirst) {
   const std::vector<Site> sites = make_tree(2400);
   std::vector<SiteConfig> configs(sites.size());

@@ -13,8 +13,9 @@ constexpr size_t kFirstShardOffset = 3;
 constexpr size_t kMaxShardCount = 8;
 constexpr size_t kFirstSiteOffset = kFirstShardOffset + kMaxShardCount;
 constexpr size_t kPortsPerSite = 2;
-// One thread sends this many samples in 3 to 6 ms, a tenth of the sample period at 100 times real time.
-constexpr size_t kSitesPerShard = 300;
+// One thread sends this many in 3 to 6 ms, a tenth of the sample period at 100 times real time. More threads
+// than that only add wake-ups; see journal/cluster-time.md.
+constexpr size_t kDatagramsPerShard = 300;
 
 // Depth-first order over the radio graph, in which consecutive sites are mostly neighbours.
 std::vector<SiteIndex> order_sites(std::span<const Site> sites) {
@@ -40,7 +41,6 @@ Layout::Layout(std::vector<Host> hosts, const std::filesystem::path& hosts_path,
                const LayoutOptions& options)
     : hosts_(std::move(hosts)),
       options_(options),
-      shard_count_(std::clamp<size_t>(sites.size() / kSitesPerShard, 1, kMaxShardCount)),
       is_loopback_(std::ranges::all_of(hosts_, &SocketAddress::is_loopback, &Host::address)),
       slots_(sites.size()),
       sites_by_host_(hosts_.size()) {
@@ -50,6 +50,7 @@ Layout::Layout(std::vector<Host> hosts, const std::filesystem::path& hosts_path,
   }
   assign_sites(sites);
   check_port_ranges(hosts_path);
+  shard_count_ = count_shards();
 }
 
 void Layout::assign_sites(std::span<const Site> sites) {
@@ -70,6 +71,16 @@ void Layout::assign_sites(std::span<const Site> sites) {
     slots_[order[rank]] = {host, static_cast<uint32_t>(sites_by_host_[host].size())};
     sites_by_host_[host].push_back(order[rank]);
   }
+}
+
+size_t Layout::count_shards() const {
+  size_t datagram_count = 0;
+  for (size_t host = 0; host < hosts_.size(); ++host) {
+    const size_t bundle_size = host == options_.plant_host ? 1 : kMaxBundledSampleCount;
+    datagram_count += (sites_by_host_[host].size() + bundle_size - 1) / bundle_size;
+  }
+  return std::clamp<size_t>((datagram_count + kDatagramsPerShard - 1) / kDatagramsPerShard, 1,
+                            kMaxShardCount);
 }
 
 void Layout::check_port_ranges(const std::filesystem::path& hosts_path) const {

@@ -16,6 +16,9 @@ namespace stormmesh::cluster {
 inline constexpr EndpointId kPlantId = 0x10000;
 constexpr EndpointId get_launcher_id(size_t host_index) { return 0x20000 + host_index; }
 
+// About as many samples as fit one datagram.
+inline constexpr size_t kMaxBundledSampleCount = 16;
+
 enum class Placement : uint8_t {
   kTogether,   // Most frames stay within a machine.
   kScattered,  // Almost every frame crosses the network.
@@ -66,13 +69,14 @@ class Layout {
   };
 
   void assign_sites(std::span<const Site> sites);
+  size_t count_shards() const;
   void check_port_ranges(const std::filesystem::path& hosts_path) const;
   SocketAddress get_address(size_t host_index, size_t port_offset) const;
   SocketAddress get_site_address(SiteIndex site, size_t port_index) const;
 
   std::vector<Host> hosts_;
   LayoutOptions options_;
-  size_t shard_count_;
+  size_t shard_count_ = 0;
   bool is_loopback_;
   std::vector<Slot> slots_;
   std::vector<std::vector<SiteIndex>> sites_by_host_;

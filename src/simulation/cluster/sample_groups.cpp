@@ -16,7 +16,7 @@ std::vector<SampleGroup> plan_sample_groups(const Layout& layout, std::span<cons
     std::vector<SiteIndex> sites(layout.get_sites(host).begin(), layout.get_sites(host).end());
     std::ranges::stable_sort(sites, {}, get_class);
     for (size_t index = 0; index < sites.size(); ++index) {
-      const size_t first = index - index % SampleGroup::kMaxSiteCount;
+      const size_t first = index - index % kMaxBundledSampleCount;
       sites_by_priority[{get_class(sites[first]), first, host}].push_back(sites[index]);
     }
   }

@@ -12,9 +12,6 @@ namespace stormmesh::cluster {
 
 // Sites of one machine whose samples leave together.
 struct SampleGroup {
-  // About as many samples as fit one datagram.
-  static constexpr size_t kMaxSiteCount = 16;
-
   size_t host_index = 0;
   size_t shard_index = 0;
   std::vector<SiteIndex> sites;

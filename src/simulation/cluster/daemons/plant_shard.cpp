@@ -10,6 +10,8 @@ namespace {
 
 // A city's samples in one burst would overflow the queues of a network card or a tunnel.
 constexpr int64_t kSendSpreadMs = 1500;
+// The groups of one tick leave after one wake-up; see journal/cluster-time.md.
+constexpr int64_t kSendTickMs = 100;
 
 std::vector<LinkPeer> select_peers(const PlantRecord& record, size_t shard_index) {
   std::vector<LinkPeer> peers;
@@ -40,8 +42,12 @@ PlantShard::PlantShard(PlantContext& context, BackgroundCommitter& committer, co
 void PlantShard::serve_period(int64_t time_ms) {
   period_start_ms_ = time_ms;
   size_t first_peer_index = 0;
+  int64_t last_tick = -1;
   for (const SampleGroupRecord& group : groups_) {
-    receive_until(time_ms + kSendSpreadMs * first_peer_index / peers_.size());
+    const int64_t tick = kSendSpreadMs / kSendTickMs * first_peer_index / peers_.size();
+    if (std::exchange(last_tick, tick) != tick) {
+      receive_until(time_ms + tick * kSendTickMs);
+    }
     send_group(group, first_peer_index);
     first_peer_index += group.peer_count;
   }

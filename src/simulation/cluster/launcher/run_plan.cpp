@@ -38,12 +38,13 @@ uint64_t compute_plan_fingerprint(const RunPlan& plan) {
   const Scenario& scenario = plan.city.scenario;
   const LayoutOptions& layout = plan.options.layout;
   const size_t host_count = plan.layout.get_host_count();
+  const size_t shard_count = plan.layout.get_shard_count();
   const size_t config_size = sizeof(SiteConfig);
   BinaryWriter writer;
   transfer_values(writer, scenario.seed, plan.city.model.options.duration_s, plan.city.treatment_nodes,
                   plan.run_options.policy, plan.run_options.plant, plan.options.speed, layout.placement,
                   layout.plant_host, layout.historian_host, layout.is_dedicated, plan.options.uses_modbus,
-                  host_count, config_size);
+                  host_count, shard_count, config_size);
   writer.transfer(compute_input_checksum(scenario));
   return compute_fingerprint(view_as_octets(writer.take_bytes()));
 }
