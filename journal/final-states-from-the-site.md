@@ -49,3 +49,10 @@ A lockout needs one copy there. Take two histories: in one, gateway B is cut off
 So it must refuse overrides in both, or lockouts must wait for both gateways, which is worse.
 
 A gateway that died long before the start is different. The historian could copy every pending lockout to B, and then log there that A no longer counts. `revoke` records the same fact by hand. The automatic form was not built.
+
+## Three more from new seeds
+
+- **A release was acknowledged and ended nothing** (473000856). The override's outcome had arrived and its report had not, so it was neither pending nor held, and the release got no target. It is now live from its outcome until a later report.
+- **A rollback revived an override that a later one had stopped** (91000280, with `--gauge-offsets --storage-trial`). The later one's copy now stops it again.
+- **A PLC's first override ran again at its replacement** (91000597, the same mix). Both PLCs have version 0, and the controller was paused before it saw the first one's next version. After a gap of over 15 s, or a boot whose log ends in the command,
+  version 0 now counts as a new PLC, and the override is `unknown`. A site that has lost its disk too cannot tell.

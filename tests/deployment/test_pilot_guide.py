@@ -15,7 +15,7 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
-from conftest import GATE_SITES, HOST, PROGRAM, ROOT, wait_until
+from conftest import GATE_SITES, HOST, PROGRAM, ROOT, TIMEOUT_S, wait_until
 from sparkplug_host import Host, create_certificate
 
 sys.path.append(str(ROOT / "tests/analysis"))
@@ -102,6 +102,15 @@ def check_return(directory, spills_ml):
         assert int(row["count_12_24"]) == (spills_ml[row["outfall"]] > 0) and 0 < float(row["rain_mm"]) < 12.5
 
 
+def has_last_rain_records(directory, storm):
+    """They precede the alarms of the stopped PLCs in the logs, and arrive seconds after the rehearsal."""
+    uri = f"file:{directory}/deployment/historian.sqlite?mode=ro"
+    with contextlib.closing(sqlite3.connect(uri, uri=True, timeout=TIMEOUT_S)) as database:
+        return database.execute(
+            "SELECT count(DISTINCT site) FROM records WHERE site IN ('N3', 'N7') AND reason = 'plc_failure' "
+            "AND time_ms > ?", [storm["start_ms"] + 9_000_000]).fetchone() == (2,)
+
+
 def check_replay(directory, storm):
     replay = json.loads((directory / "replay/replay.json").read_text())
     true_ml = storm["water"]["river_spill_ml"]
@@ -138,11 +147,13 @@ def test_ten_sites_go_from_shadow_mode_through_a_storm_to_a_utilitys_systems(tmp
             for path in (prefix / "share/stormmesh").glob(pattern):
                 path.write_text(replace_addresses(path.read_text(), watch_port))
         guide = replace_addresses((prefix / "share/doc/stormmesh/docs/pilot.md").read_text(), watch_port)
-        *blocks, last_block = re.findall(r"```sh\n(.*?)```", guide.replace("/usr/share/", f"{prefix}/share/"),
-                                         re.DOTALL)
+        *blocks, replay_block, last_block = re.findall(
+            r"```sh\n(.*?)```", guide.replace("/usr/share/", f"{prefix}/share/"), re.DOTALL)
         type_block(shell, "trap 'echo COMMAND_FAILED' ERR")
         transcript = "".join(follow_block(shell, block) for block in blocks)
         storm = json.loads((directory / "storm/summary.json").read_text())
+        wait_until(lambda: has_last_rain_records(directory, storm))
+        follow_block(shell, replay_block)
         spills_ml = {name: spill_ml for name, spill_ml in storm["water"]["outfalls_ml"].items()
                      if name.startswith("CSO")}
         check_scada_volumes(directory, spills_ml)

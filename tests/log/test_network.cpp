@@ -121,7 +121,12 @@ void TestSite::handle_sample(int64_t now_ms, bool is_final, Random& random) {
   log->commit();
   uplink->handle_cycle(get_instant(now_ms), sample, condition, *log);
   if (const ReceivedOrder* order = uplink->find_due_order(0); order != nullptr && applies_orders) {
-    log->append({.time_ms = sample.time_ms, .kind = RecordKind::kLatch, .amount = order->order.id});
+    log->append({.time_ms = sample.time_ms,
+                 .kind = RecordKind::kLatch,
+                 .detail = static_cast<uint8_t>(order->order.action == OrderAction::kOverride
+                                                    ? CommandKind::kOverride
+                                                    : CommandKind::kLockout),
+                 .amount = order->order.id});
     log->commit();
     execute_order(*order);
     actuator.last_key = log->get_last_key();

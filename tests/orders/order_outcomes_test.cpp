@@ -6,6 +6,7 @@
 #include "core/protocol/order_log.h"
 #include "orders/operator_fixture.h"
 #include "services/historian/orders/current_orders.h"
+#include "services/historian/orders/order_admission.h"
 #include "services/historian/orders/order_table.h"
 
 namespace stormmesh::test {
@@ -282,6 +283,26 @@ TEST_F(RecordedOutcomes, AnOverrideBehindAnActuatorsFirstOrderWaitsForItsReport)
   submit_order(OrderAction::kOverride, 7200);
   network.run_for(900);
   EXPECT_THAT(read_states(), ElementsAre(OrderState::kAcknowledged, OrderState::kAcknowledged));
+}
+
+// The outcome and the report of one sample can travel in different frames.
+TEST(ActuatorOrders, AnOverrideIsLiveBetweenItsOutcomeAndItsReport) {
+  ActuatorOrders entry;
+  entry.report = {.key = {1, 5}, .held = {.version = 7}};
+  entry.add_order({.id = 1,
+                   .action = OrderAction::kOverride,
+                   .expires_at_ms = 1000,
+                   .author = "crew",
+                   .base_version = 7});
+  entry.outcomes.add_outcome({{1, OrderOutcome::kApplied}, {1, 9}});
+  entry.update_states(0);
+  const std::string asset = "G";
+  const OrderRequest request{.author = "crew"};
+  EXPECT_THAT(admit_request(request, make_requested_order(0, 2, request),
+                            {asset, entry, true, [](const StoredOrder&) { return Precedence::kEarlier; }}),
+              ElementsAre(testing::Field(&StoredOrder::target_id, 1)));
+  entry.report = {.key = {1, 10}, .held = {.version = 8}};
+  EXPECT_FALSE(entry.is_live(entry.orders.at(1)));
 }
 
 // As a boot with an empty disk does.

@@ -108,6 +108,31 @@ TEST_F(OverrideEnds, ACopyOfTheFirstOneDoesNotActAgainAtANewPlc) {
   EXPECT_FALSE(run_until([&] { return !list_held_ids().empty(); }));
 }
 
+// Both PLCs have version 0, and no sample has shown the first one's next version.
+TEST_F(OverrideEnds, TheFirstOneDoesNotActAgainAtAPlcThatWasReplacedWhileItsControllerWasDown) {
+  submit_order(kOverride, 86'400);
+  ASSERT_TRUE(run_until([&] { return target.actuator.orders.version != 0; }));
+  target.stop();
+  target.replace_plc();
+  network.run_for(300);
+  target.boot();
+  EXPECT_FALSE(run_until([&] { return !list_held_ids().empty(); }));
+  EXPECT_EQ(read_orders().at(0).state, OrderState::kUnknown);
+}
+
+TEST_F(OverrideEnds, ARollbackRevivesNoneThatALaterOneHasStopped) {
+  target.is_cut_off = true;
+  submit_order(kOverride, 86'400);
+  network.run_for(300);
+  save_historian_disk();
+  submit_order(kOverride, 86'400);
+  network.run_for(300);
+  replace_historian_disk();
+  network.run_for(900);
+  target.is_cut_off = false;
+  EXPECT_FALSE(run_until([&] { return !list_held_ids().empty(); }));
+}
+
 TEST_F(OverrideEnds, OneWhoseCopyIsRestoredByALaterBootStaysAcknowledged) {
   target.applies_orders = false;
   submit_order(kOverride, 1800);

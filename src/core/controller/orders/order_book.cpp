@@ -14,6 +14,8 @@ namespace {
 
 // Bounds the records that replays of old orders can cause.
 constexpr int64_t kMinRefusalIntervalMs = 60'000;
+// No PLC is replaced or reprogrammed in less.
+constexpr int64_t kMinReplacementMs = 15'000;
 
 using AuthorWords = std::array<int64_t, kMaxAuthorSize / sizeof(int64_t)>;
 
@@ -126,10 +128,16 @@ bool OrderBook::check_registers(const Sample& sample) {
   if (unrecalled_mask_ != 0 && sample.actuators.front().has_control_block) [[unlikely]] {
     recall_lockouts(sample);
   }
+  const bool follows_long_gap =
+      sample.time_ms - std::exchange(last_sample_ms_, sample.time_ms) > kMinReplacementMs;
   bool has_changed = false;
   for (size_t index = 0; index < sample.actuators.size(); ++index) {
     Actuator& actuator = actuators_[index];
     const ActuatorReading& reading = sample.actuators[index];
+    if (follows_long_gap && actuator.stage == Stage::kLogged &&
+        actuator.received.order.action == OrderAction::kOverride) {
+      actuator.reporter.record_unseen_override();
+    }
     actuator.reporter.observe_local_latch(reading, sample.time_ms);
     if (actuator.stage == Stage::kRestoring) {
       actuator.stage = Stage::kNone;

@@ -72,6 +72,7 @@ class OrderBook {
   static bool log_refusal(Actuator& actuator, OrderOutcome refusal, int64_t time_ms, EventLog& log);
   void plant_stored_overrides(const Sample& sample, const EventLog& log);
 
+  int64_t last_sample_ms_ = 0;
   uint32_t epoch_;
   bool is_shadow_;
   bool has_logged_sample_ = false;

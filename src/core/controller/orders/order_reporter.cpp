@@ -58,6 +58,9 @@ void OrderReporter::replay_report(const Record& record) {
 void OrderReporter::replay_record(const Record& record) {
   if (record.kind == RecordKind::kOrderState) {
     replay_report(record);
+    has_unseen_override_ = false;
+  } else if (record.kind == RecordKind::kLatch && CommandKind{record.detail} == CommandKind::kOverride) {
+    record_unseen_override();
   } else if (record.kind == RecordKind::kOrderOutcome &&
              OrderOutcome{record.detail} == OrderOutcome::kApplied) {
     // After a later order, the version outdates the overrides that precede the latch.

@@ -22,13 +22,16 @@ class OrderReporter {
   // In that order too, for each range of records that is lost or unreadable.
   void replay_missing_records() { may_lack_records_ = true; }
 
+  // Before the first sample after a gap in which the PLC may have executed an override, and been replaced.
+  void record_unseen_override() { has_unseen_override_ = true; }
   // For each sample.
   void observe_local_latch(const ActuatorReading& reading, int64_t time_ms) {
     // A new PLC does not know when the old one's latch was cleared. It also starts from version 0 again, for
     // which a copy of the old one's first override may be in transit.
-    const bool is_plc_new =
-        reading.has_control_block && (reading.orders.local_latch_count < local_latch_count_ ||
-                                      (reading.orders.version == 0 && logged_.version != 0));
+    const bool is_plc_new = reading.has_control_block &&
+                            (reading.orders.local_latch_count < local_latch_count_ ||
+                             (reading.orders.version == 0 && (logged_.version != 0 || has_unseen_override_)));
+    has_unseen_override_ = has_unseen_override_ && !reading.has_control_block;
     local_latch_change_ms_ =
         std::max(is_plc_new ? time_ms : local_latch_change_ms_, reading.orders.local_latch_change_ms);
   }
@@ -71,6 +74,7 @@ class OrderReporter {
   uint8_t lost_bits_ = 0;  // By the index in `logged_.ids`.
   bool is_loss_reported_ : 1 = false;
   bool is_report_requested_ : 1 = false;
+  bool has_unseen_override_ : 1 = false;
   bool may_lack_records_ : 1 = false;  // After the report of `logged_`.
 };
 

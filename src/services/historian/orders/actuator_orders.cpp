@@ -51,8 +51,14 @@ uint32_t find_evictable_lockout(const ActuatorOrders& entry, const StoredOrder& 
 }  // namespace
 
 bool ActuatorOrders::is_live(const StoredOrder& order) const {
-  return get_held_orders().contains(order.id) || is_required_lockout(order) ||
-         (order.action == OrderAction::kOverride && order.state == OrderState::kPending);
+  if (get_held_orders().contains(order.id) || order.action != OrderAction::kOverride) {
+    return get_held_orders().contains(order.id) || is_required_lockout(order);
+  }
+  // The report that shows it follows its outcome, and may arrive later.
+  const LoggedOutcome* applied = outcomes.find_outcome(order.id, OrderOutcome::kApplied);
+  return order.state == OrderState::kPending ||
+         (applied != nullptr && applied->key > report.value_or(OrderReport{}).key &&
+          outcomes.find_end(order.id) == nullptr);
 }
 
 bool ActuatorOrders::may_take_effect(const StoredOrder& order) const {

@@ -316,6 +316,15 @@ void OrderQueue::restore_order(int64_t now_ms, StoredOrder order) {
   if (order.action == OrderAction::kOverride && order.state == OrderState::kPending) {
     order.state = OrderState::kUnknown;
   }
+  // The store that it comes from had stopped the pending override before it.
+  const auto is_overtaken = [&](const StoredOrder* other) {
+    return other->action == OrderAction::kOverride && other->state == OrderState::kPending &&
+           other->sequence < order.sequence && !is_new(actuator, other->id);
+  };
+  if (order.is_authentic && order.action == OrderAction::kOverride &&
+      std::ranges::any_of(entry.list_open_orders(), is_overtaken)) {
+    withdraw_override(actuator);
+  }
   write_order(now_ms, std::move(order));
   update_states(now_ms, actuator);
 }
