@@ -249,6 +249,7 @@ overtaken starts with a status line that names its successor.
 - [fault-search](fault-search.md): Random cities, storms and faults from one seed, and planted bugs that measure the search.
 - [orders-search-and-chaos](orders-search-and-chaos.md): Adding operators' orders to the search, and faults from outside the run.
 - [concurrent-faults](concurrent-faults.md): Concurrent faults and operators on 2,400 real processes.
+- [deployment-under-faults](deployment-under-faults.md): The promises checked from the clients' record of 2,400 processes, with PostgreSQL, packet loss and empty disks.
 - [independent-check](independent-check.md): A checker written from the manual alone, and what it found.
 - [independent-recheck](independent-recheck.md): That check repeated after the speed work.
 - [chance-failures](chance-failures.md): Finding flaky tests by pausing their processes at random.
@@ -432,6 +433,7 @@ overtaken starts with a status line that names its successor.
 
 ## Bugs: Historian, backup and restore
 
+- [level-copy-under-loss](level-copy-under-loss.md): An empty replacement never finished copying levels under packet loss.
 - [row-checksums](row-checksums.md): A flipped bit in a total, a level, an order or an alarm action went unnoticed.
 - [damaged-index-and-id](damaged-index-and-id.md): One flipped bit in an index or in the deployment's id stopped the historian.
 - [damaged-status-block](damaged-status-block.md): One flipped bit stopped the historian for good.
@@ -534,6 +536,7 @@ overtaken starts with a status line that names its successor.
 
 ## Bugs: Control room, statuses and alarms
 
+- [watch-with-a-failed-historian](watch-with-a-failed-historian.md): A frozen database stopped the page, and a released lockout stayed in force on it.
 - [unknown-on-the-dashboard](unknown-on-the-dashboard.md): The dashboard showed what it did not know as nothing.
 - [readings-shown-as-current](readings-shown-as-current.md): Readings that were unknown showed as current.
 - [dashboard-liveness](dashboard-liveness.md): The dashboard judged the historian by its own wall clock.
