@@ -202,6 +202,7 @@ def test_known_harm_of_a_step_without_permits(tmp_path: Path) -> None:
     assert all(run.keys() <= {"flooding", "float-trips"} and run.get("float-trips", 0) <= 3 for run in runs)
     assert max(run.get("flooding", 0) for run in runs) <= 20, runs
     assert sum(run.get("flooding", 0) for run in runs) <= 15.5 * len(runs), runs
+    assert sum(run.get("float-trips", 0) for run in runs) <= 36, runs  # 22, with a deviation of 5.
     if any(runs):
         pytest.fail(str(runs))
 

@@ -93,3 +93,9 @@ def test_the_saving_follows_what_happened(pilot, name):  # noqa: F811
 def test_dry_weather_before_a_plc_fails_is_no_gap_in_the_rain(pilot):  # noqa: F811
     fault = format_fault("plc_outage", 3600 * DURATION_H - 120, 3600)
     assert "rain_gap" not in list_qualifications(replay_run(pilot, fault)[0])
+
+
+@pytest.mark.parametrize("setting", [0, 1])
+def test_water_that_is_still_held_at_the_end_qualifies_the_saving(pilot, setting):  # noqa: F811
+    orders = format_orders("override", 600, f"setting = {setting}\nfor_s = 20000\n")
+    assert ("held_water" in list_qualifications(replay_run(pilot, orders)[0])) == (setting == 0)
