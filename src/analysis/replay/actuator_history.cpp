@@ -46,9 +46,15 @@ struct Immobility {
   bool is_lockout = false;
 };
 
+struct MeasuredPosition {
+  int64_t time_ms = 0;
+  float position = 0;
+  bool is_rounded = false;  // It is from a status, and not from a command's outcome.
+};
+
 struct ActuatorLog {
   std::vector<ActuatorSetting> commands;  // With each return to the PLC. By time.
-  std::vector<std::pair<int64_t, float>> positions;
+  std::vector<MeasuredPosition> positions;
   std::vector<Immobility> lockouts;
 };
 
@@ -67,8 +73,8 @@ class LogReader {
       }
     }
     for (const LevelRow& row : levels) {
-      add_position(row.actuator_index.value_or(INT64_MAX), row.time_ms,
-                   static_cast<float>(row.position_percent) / 100);
+      add_position(row.actuator_index.value_or(INT64_MAX),
+                   {row.time_ms, static_cast<float>(row.position_percent) / 100, true});
     }
   }
 
@@ -81,7 +87,7 @@ class LogReader {
            reason == Reason::kHardware ? std::nullopt : std::optional(record.value),
            reason == Reason::kOverride ? SettingCause::kOverride : SettingCause::kControl});
     } else if (record.kind == RecordKind::kOutcome) {
-      add_position(record.asset, record.time_ms, record.value);
+      add_position(record.asset, {record.time_ms, record.value});
     } else if (record.kind == RecordKind::kOrderState && has_actuator) {
       read_order_state(record);
     } else if (record.kind == RecordKind::kAlarm) {
@@ -108,9 +114,9 @@ class LogReader {
   std::vector<TimeRange> interruptions;
 
  private:
-  void add_position(size_t actuator, int64_t time_ms, float position) {
+  void add_position(size_t actuator, const MeasuredPosition& measured) {
     if (actuator < actuators.size()) {
-      actuators[actuator].positions.emplace_back(time_ms, position);
+      actuators[actuator].positions.push_back(measured);
     }
   }
 
@@ -171,11 +177,11 @@ class LogReader {
   std::set<RecordKey> refused_keys_;
 };
 
-using Positions = std::span<const std::pair<int64_t, float>>;
+using Positions = std::span<const MeasuredPosition>;
 
 // Those that were measured in `range`, or else the last before it.
 Positions select_positions(Positions positions, TimeRange range) {
-  const auto get_time_ms = &Positions::value_type::first;
+  const auto get_time_ms = &MeasuredPosition::time_ms;
   const auto first = std::ranges::lower_bound(positions, range.from_ms, {}, get_time_ms);
   const auto end = std::ranges::lower_bound(first, positions.end(), range.to_ms, {}, get_time_ms);
   return {first == end && first != positions.begin() ? std::prev(first) : first, end};
@@ -200,10 +206,12 @@ void replace_settings(TimeRange range, std::vector<ActuatorSetting> replacements
 void follow_positions(uint32_t actuator, const Immobility& immobility, ActuatorLog& log) {
   const TimeRange range = immobility.range;
   std::vector<ActuatorSetting> measured;
-  for (const auto& [time_ms, position] : select_positions(log.positions, range)) {
+  for (const auto& [time_ms, position, is_rounded] : select_positions(log.positions, range)) {
     if (measured.empty() || std::abs(measured.back().position.value_or(0) - position) > kPositionTolerance) {
       measured.push_back(
           {measured.empty() ? range.from_ms : time_ms, actuator, position, SettingCause::kImmobile});
+    } else if (!is_rounded) {
+      measured.back().position = position;  // Half a percent is much of a throttled gate's flow.
     }
   }
   if (measured.empty() || range.to_ms <= range.from_ms) {
@@ -224,10 +232,10 @@ void ignore_commands_until_movement(TimeRange range, ActuatorLog& log) {
   if (positions.empty()) {
     return;
   }
-  const float position = positions.front().second;
+  const float position = positions.front().position;
   const auto moved = std::ranges::find_if(
-      positions, [&](const auto& entry) { return std::abs(entry.second - position) > kPositionTolerance; });
-  range.to_ms = moved == positions.end() ? range.to_ms : std::prev(moved)->first;
+      positions, [&](const auto& entry) { return std::abs(entry.position - position) > kPositionTolerance; });
+  range.to_ms = moved == positions.end() ? range.to_ms : std::prev(moved)->time_ms;
   for (ActuatorSetting& command : log.commands) {
     if (command.position && command.time_ms >= range.from_ms && command.time_ms < range.to_ms) {
       command.position = position;
@@ -250,7 +258,7 @@ ActuatorHistory reconstruct_actuator_history(std::span<const Record> log, std::s
   std::ranges::transform(reader.stuck_alarms, std::back_inserter(history.interruptions), &StuckAlarm::range);
   for (uint32_t index = 0; ActuatorLog & actuator : reader.actuators) {
     std::ranges::stable_sort(actuator.commands, {}, &ActuatorSetting::time_ms);
-    std::ranges::sort(actuator.positions);
+    std::ranges::stable_sort(actuator.positions, {}, &MeasuredPosition::time_ms);
     for (const StuckAlarm& alarm : reader.stuck_alarms) {
       if (alarm.actuator == index) {
         follow_positions(index, {alarm.range}, actuator);
