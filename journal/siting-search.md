@@ -58,4 +58,32 @@ A search for five gates on a generated city took 204 s on 32 cores: three rounds
 share the idle cores as threads, and take 9 s each. It found three gates. Half of the listed candidates were gates that control never moved, and they "saved" from
 -215 to +452 m3, where the three chosen ones saved 169 to 424. One of those has 51 m3 of free volume. So at this size the ranking is largely noise, and one
 lucky baseline rejects good pipes for ever. The repair is to measure the scatter with several seeds of the current plan, and to repeat the best candidates on
-those seeds until their mean is clear of it. That was not built.
+those seeds until their mean is clear of it.
+
+## Confirming each gate
+
+Another seed must also commission again. With only the run's draws changed, four runs had a standard deviation of 225 m3, and a gate that never moved still "saved" 580 and 870 on two of them. With the radio links drawn anew,
+two runs differ by 660 m3.
+
+A pipe whose gain is within three of those is ranked on 4 and 8 seeds. Each gate of the best trial is then left out on 4, 8, 16 and 32 other seeds, until a paired t-test decides it or cannot. The table has 200 searches for 5 of 20 pipes,
+with synthetic noise of 250 m3 a run:
+
+| version | false gates, if no pipe saves | true and false, if five save 400 m3 | if five save 250 m3 | runs |
+| --- | ---: | ---: | ---: | ---: |
+| one run each | 450 | 683 and 220 | 500 and 298 | 90 |
+| t-test at 0.2% | 10 | 956 and 0 | 688 and 0 | 410 to 690 |
+| the same, with the deviation at least today's scatter | 4 | 951 and 0 | 629 and 0 | 390 to 710 |
+
+At 1%, 20 searches without a useful pipe reported two gates. A design that adds random halves of the pipes in each run would need about a third of the runs. It was not built, since it cannot say which gate does a harm.
+
+The real search, on the first 30 candidates, made 175 runs in 12 steps, and took 5,613 s of workers' time. At about 30 s for each step of up to 32 runs, that extrapolates to 7 minutes on 32 cores. **It confirmed one gate of five:** 806 +- 242 m3, on the interceptor.
+
+| the 30 pipes | count |
+| --- | ---: |
+| control never moves the gate | 19 |
+| adds over 2,000 m3 | 3 |
+| a gain of -550 to +220 m3, and not significant | 7 |
+| confirmed | 1 |
+
+So the three gates of the first search are no evidence of a gain, and this city may have no five. All 30 together added 700 to 900 m3. A gate of 300 m3 would need 50 to 130 seeds here.
+The next step is to find why control leaves the large pipes idle, and to score a gate by its own district's outfalls, whose scatter is a fraction of the city's.

@@ -231,6 +231,14 @@ class NoisyEvaluator:
         return make_outcome(70_000 + noise_m3 - sum(self.gains_m3.get(gate.pipe, 0) for gate in run[0]), {})
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_five_gates_that_each_save_a_third_of_the_scatter_are_found(scenario):
+    gains_m3 = {f"P{index}": 120 for index in range(5)}
+    search = Search(_core.City(scenario, None, 6, []), NoisyEvaluator(0, gains_m3), 10, 1, 0)
+    search.free_volumes_m3 = {Gate(pipe, pipe): 1 for pipe in gains_m3}
+    assert len(search.find_plans([5])[-1].gates) == 5
+
+
 @pytest.mark.parametrize("useful_count", [0, 5])
 def test_gains_as_large_as_the_scatter_are_found_and_noise_is_not_reported(scenario, useful_count):
     gains_m3 = {f"P{index}": 400 for index in range(useful_count)}
