@@ -224,15 +224,19 @@ TEST_F(RecordedOutcomes, TheLocalLatchesOfTwoActuatorsOfOneSiteAreBothStored) {
 }
 
 // The parameter is when the backup is made, in seconds after the order.
-class UnsentOverride : public RecordedOutcomes, public testing::WithParamInterface<int> {};
+class UnsentOverride : public RecordedOutcomes, public testing::WithParamInterface<int> {
+ protected:
+  UnsentOverride() {
+    target.is_cut_off = true;
+    submit_order(OrderAction::kRelease);
+    submit_order(OrderAction::kOverride, 300);
+    network.run_for(GetParam());
+    save_historian_disk();
+    network.run_for(600);
+  }
+};
 
 TEST_P(UnsentOverride, KeepsItsFirstFinalStateAfterARollback) {
-  target.is_cut_off = true;
-  submit_order(OrderAction::kRelease);
-  submit_order(OrderAction::kOverride, 300);
-  network.run_for(GetParam());
-  save_historian_disk();
-  network.run_for(600);
   target.is_cut_off = false;
   network.run_for(900);
   ASSERT_THAT(read_states(), ElementsAre(OrderState::kAcknowledged, OrderState::kExpired));
@@ -242,12 +246,6 @@ TEST_P(UnsentOverride, KeepsItsFirstFinalStateAfterARollback) {
 }
 
 TEST_P(UnsentOverride, HasNoFinalStateThatARollbackCanChange) {
-  target.is_cut_off = true;
-  submit_order(OrderAction::kRelease);
-  submit_order(OrderAction::kOverride, 300);
-  network.run_for(GetParam());
-  save_historian_disk();
-  network.run_for(600);
   const StoredOrder earlier = read_orders().back();
   replace_historian_disk();
   target.is_cut_off = false;
