@@ -184,6 +184,9 @@ class Benchmark(contextlib.ExitStack):
 
     def damage_early_record(self) -> None:
         """Damages an early record of the first river site, which has the longest replay, and reports it."""
+        # The first commit after an opening deletes the reports of the sites that it has repaired.
+        heartbeat_ms = self.read_heartbeat_ms()
+        wait_until(lambda: self.read_heartbeat_ms() > heartbeat_ms + 2000)
         with contextlib.closing(sqlite3.connect(self.store_path, timeout=30)) as store, store:
             site, row_id, epoch, sequence = store.execute(
                 "SELECT site_id, first_row_id, epoch, first_sequence FROM runs WHERE epoch >= 2 AND "
@@ -218,7 +221,12 @@ class Benchmark(contextlib.ExitStack):
         print_pause("with viewers", self.measure_dashboard)
         print_pause("in `revoke`", self.revoke_sensor)
         self.damage_early_record()
-        print_pause("in `revoke` with a repair", self.revoke_sensor)
+
+        def revoke_and_repair() -> None:
+            self.revoke_sensor()
+            wait_until(lambda: self.query_value("SELECT count(*) FROM damage_reports") == 0)
+
+        print_pause("in `revoke` with a repair", revoke_and_repair)
         self.close()
         self.measure_reports()
 
