@@ -2,7 +2,7 @@
 
 import signal
 
-from conftest import SITE_COUNT, assert_promises_kept
+from conftest import SITE_COUNT, assert_promises_kept, read_csv
 
 
 def read_epochs(launcher):
@@ -87,3 +87,15 @@ def test_drain_waits_for_a_fault_that_starts_as_the_storm_ends(workspace):
     launcher.wait_for_exit()
     log = launcher.read_summary()["log"]
     assert log["undrained_sites"] == [] and log["drain_s"] > 7500
+
+
+def test_final_fallback_sites_has_a_site_that_is_down_and_no_relay(workspace):
+    down_site = next(iter(workspace.actuator_sites))
+    workspace.add_table("fault", kind="power_loss", start_s=600, duration_s=600, sites=[down_site])
+    launcher = workspace.launch(duration_h=0.25)
+    launcher.wait_for_exit()
+    # An overloaded machine can put any site with a controlled actuator in fallback.
+    sites = read_csv(workspace.path / "city/sites.csv")
+    listed_sites = set(launcher.read_summary()["control"]["final_fallback_sites"])
+    assert down_site in listed_sites
+    assert not listed_sites & {site["node"] for site in sites if not site["actuators"]}

@@ -121,7 +121,6 @@ class RunningSite final : private SiteDevices, public Clock, public FieldIo, pub
                     arena, std::max<int64_t>(0, outside.clock.read_simulated_ms())),
         outside_(outside),
         wake_schedule_(outside.site_record.radio, site),
-        is_mesh_site_(site.mode == SiteMode::kMesh),
         boot_ms_(now_ms_),
         horizon_ms_(now_ms_),
         next_due_ms_((now_ms_ + kPeriodMs - 1) / kPeriodMs * kPeriodMs) {
@@ -205,9 +204,9 @@ class RunningSite final : private SiteDevices, public Clock, public FieldIo, pub
     if (end_faulty_cycle()) {
       stop_after_crash_step();
     }
-    if (sample_ms < end_ms_ && is_mesh_site_) {
+    if (sample_ms < end_ms_ && is_expecting_downstream_state()) {
       outside_.trace.get_progress().is_in_fallback =
-          !controller.get_mesh().get_view(read_time()).has_downstream_state;
+          !controller.is_resting() && !controller.get_mesh().get_view(read_time()).has_downstream_state;
     }
   }
 
@@ -326,7 +325,6 @@ class RunningSite final : private SiteDevices, public Clock, public FieldIo, pub
 
   SiteSurroundings& outside_;
   WakeSchedule wake_schedule_;
-  bool is_mesh_site_;
   int64_t boot_ms_;
   int64_t horizon_ms_;  // The run's clock at the last wake-up.
   int64_t next_due_ms_;

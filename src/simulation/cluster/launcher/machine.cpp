@@ -205,7 +205,8 @@ MachineResult Machine::stop() {
   MachineResult result;
   for (const LocalSite& site : sites_) {
     supervisor_.wait_for_exit(site.program, kExitTimeoutUs);
-    if (site.status->get_progress().is_in_fallback &&
+    const bool was_down = get_site_state(site.events, plan_.get_duration_ms() - 1) != State::kRunning;
+    if ((was_down || site.status->get_progress().is_in_fallback) &&
         result.fallback_sites.size() < MachineResult::kMaxListedSiteCount) {
       result.fallback_sites.push_back(site.site);
     }
