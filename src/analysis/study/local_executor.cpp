@@ -31,8 +31,8 @@ class SharedCounter {
   std::atomic<size_t>* count_;
 };
 
-// The forked processes share the city and its commissioning with their parent. While fewer segments run than
-// there are slots, they divide the slots among them as threads.
+// The forked processes share the city and its commissioning with their parent. The last segments divide the
+// slots among them as threads.
 class LocalExecutor final : public SegmentExecutor {
  public:
   LocalExecutor(const City& city, std::shared_ptr<const Commissioning> mesh_commissioning,
@@ -46,10 +46,11 @@ class LocalExecutor final : public SegmentExecutor {
   void start_segment(const Segment& segment, size_t job_id) override {
     pool_.start_job({segment.format_name(), [&] { return compute_result(segment); }}, job_id);
   }
+  void set_unfinished_count(size_t segment_count) override {
+    thread_count_.set_count(
+        std::clamp<size_t>(process_count_ / segment_count, 1, get_default_thread_count()));
+  }
   std::optional<JobOutcome> wait_for_outcome(int timeout_ms) override {
-    // The caller has started every segment that it can.
-    const size_t slots_per_job = process_count_ / std::max<size_t>(pool_.get_job_count(), 1);
-    thread_count_.set_count(std::min(slots_per_job, get_default_thread_count()));
     return pool_.wait_for_outcome(timeout_ms);
   }
   void abandon_segments() override { pool_.kill_jobs(); }

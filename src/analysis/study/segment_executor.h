@@ -20,6 +20,8 @@ class SegmentExecutor {
   // The segment's hydrology state must be in the study's directory, which gets its final water. Its result is
   // a SegmentResult.
   virtual void start_segment(const Segment& segment, size_t job_id) = 0;
+  // Of the segments that run or wait to start. It is positive. Each may use its share of the slots.
+  virtual void set_unfinished_count(size_t /*segment_count*/) {}
   // As ProcessPool::wait_for_outcome(). An abandoned job may still have an outcome.
   virtual std::optional<JobOutcome> wait_for_outcome(int timeout_ms) = 0;
   virtual void abandon_segments() = 0;

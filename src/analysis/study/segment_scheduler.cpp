@@ -78,6 +78,8 @@ void SegmentScheduler::run_segments(const SegmentLister& list_missing_segments,
        missing = list_missing_segments()) {
     std::ranges::stable_sort(missing, std::greater(),
                              [&](const Segment& segment) { return estimate_cost(segment); });
+    // Segments that wait for the hydrology pass count too, because other threads would delay that pass.
+    executor_.set_unfinished_count(missing.size());
     const double finished_fraction = compute_finished_fraction(missing);
     std::optional<JobOutcome> outcome;
     while (!outcome) {
