@@ -32,6 +32,9 @@ Seed 91000133 of `--orders --gauge-offsets --storage-trial`, one of 3,600, had a
 Backwater in the trial run had flattened its table of outflows, and at the depth as read the rating is too low as well. In a storm, an open gate whose head loss exceeds the noise now counts at least its rating at a level 5 cm higher.
 The 48 storms spill 474,852 for 474,681, with 116,026 gate moves for 116,337. With offsets, 144 others spill 738,245 for 739,500.
 
+That was too narrow. In seed 93000037, one of the next 4,500, the offsets hid the whole head loss, and the gate passed 370 L/s where its table gave 195. So in a storm a wet, open gate now counts the worst errors of both gauges,
+as a deeper one already did. The 48 storms then spill 475,763 with 116,152 moves, and the 144 spill 736,429 with 174,286 moves for 171,232. I had expected many more moves, which that rule had caused in dry weather.
+
 ## What both cost in a step without permits
 
 `old-town/60/940016` under an abrupt cloudburst, with `rain_permits = false`, is a known harm. These are 32 radio seeds:
@@ -44,7 +47,8 @@ The 48 storms spill 474,852 for 474,681, with 116,026 gate moves for 116,337. Wi
 | **both** | 15.16; 15.09 | 22 |
 | both, but no hidden flow in the full band; while the level rises; while the gate moves; above half open | 15.11; 15.51; 15.06; 15.19 | 22; 14; 20; 23 |
 
-The flooding is the same within its standard error of 0.2, but a float trips far more often in this storm. That was not traced.
+The flooding is the same within its standard error of 0.2, but a float trips far more often in this storm. In the one seed that I traced, the level at N28 peaks at 3.5 to 3.6 m under either law, against a limit of 2.35.
+The gate throttles again for 10 s as the level dips, and it is a race of seconds whether the guard or the float reopens it. The last change of the open gate came after this table.
 The test had bounded the mean of 8 seeds by 15, which is the old law's own mean, and failed. It now bounds the mean of 32 by 15.5, which catches a true mean of 16 as surely, and bounds each of four times as many runs.
 
 ## A pinned shower

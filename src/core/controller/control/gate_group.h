@@ -191,21 +191,20 @@ class GateGroup {
   }
 
   // By the rating, because ReachConfig::outflows_m3s can be lower where backwater raised the level in the
-  // trial run. A shallow flow has the least head that the gauges' errors allow. In a storm, a head loss above
-  // the noise counts with a gauge that reads low.
+  // trial run. A shallow flow has the least head that the gauges' errors allow, and one in a storm the most.
   float compute_min_open_flow_m3s(bool is_wet) const {
     const ReachState& state = input_.state;
-    const auto compute_m3s = [&](float error_m, float outlet_offset_m) {
+    const auto compute_m3s = [&](float error_m, float noise_m) {
       return sum_rated_flows_m3s(input_.reach, input_.sample, gates_, state.depth_m + error_m,
-                                 outlet_offset_m, [](const ActuatorReading&) { return 1.0F; });
+                                 noise_m + error_m, [](const ActuatorReading&) { return 1.0F; });
     };
     if (!is_wet) {
-      return compute_m3s(-kMaxGaugeErrorM, -kMaxGaugeErrorM);
+      return compute_m3s(-kMaxGaugeErrorM, 0);
     }
-    return input_.plan.is_storm && state.outflow_m3s > state.outflow_error_m3s
-               ? std::max(state.outflow_m3s,
-                          compute_m3s(kMaxGaugeErrorM, state.outlet_noise_m) / (1 + kMeteringFraction / 2))
-               : state.outflow_m3s;
+    return std::max(state.outflow_m3s,
+                    input_.plan.is_storm
+                        ? compute_m3s(kMaxGaugeErrorM, state.outlet_noise_m) / (1 + kMeteringFraction / 2)
+                        : 0);
   }
 
   // What the branches release in a storm, less what fills the reach. No error of a gauge hides that.
