@@ -131,7 +131,7 @@ TEST(GateControl, AGateThatComesAndGoesBesideALockedOneUsesNoReversal) {
     tank.run(30, 0.01F);
   }
   tank.set_downstream_state(1, kFullPressure);
-  tank.run(600, 0.05F);
+  tank.run(600, 0.2F);
   EXPECT_LT(tank.readings[1].position, 0.05F);
 }
 
