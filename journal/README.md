@@ -262,6 +262,7 @@ overtaken starts with a status line that names its successor.
 - [fourth-review-of-checks](fourth-review-of-checks.md): Which wrong results the checks accepted, and the bugs that this found.
 - [fifth-review-of-checks](fifth-review-of-checks.md): Checks against planted defects, and three bugs of logins, returns and revocations.
 - [stale-reproducers](stale-reproducers.md): Reproducers that stopped before their trigger, and so proved nothing.
+- [ported-reproducers](ported-reproducers.md): The patch that runs all 126 on today's programs, and its results.
 - [plans-for-open-bugs](plans-for-open-bugs.md): Designs for the open bugs, none yet built.
 - [build-time](build-time.md): Shortening the first build.
 - [ci-time](ci-time.md): Bringing CI from about 45 minutes to about 20.

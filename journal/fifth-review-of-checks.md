@@ -50,6 +50,8 @@ The two new rules failed none of 94 new seeds. The search with several historian
 | The replays of the pilot and of a rehearsal | The 5% no longer has an excuse. A rehearsal's own saving of 8% has one, a logged interruption. | Stricter, except that no test was left for `held_water`. One is added. |
 | The fault check's `viewer.lockout_in_force` | At once for the crew that released, and within the time that detects a partition for other logins of the same `watch`. | Weaker for those logins, which is the product's limit. |
 | `P1.boot_delay` starts at minus infinity | Only commands before time 0 differ, and each boot still sets the bound. | As strict. |
+| `AGateThatComesAndGoesBesideALockedOne`, with 200 L/s for 50 | It still fails with its fix taken out. | As strict. |
+| The pilot's guide waits for the gauges' last records; the test network logs a latch's kind | The assertions are unchanged. | As strict. |
 
 ## What the review found in the product
 
