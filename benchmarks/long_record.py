@@ -3,7 +3,7 @@
 
 It also prints when the segments ended and what the machine did. Under `perf record`, profile_shares.py then
 divides the computing among the parts of the simulator.
-docs/study.md has the results.
+docs/savings.md and docs/performance.md have the results.
 """
 import argparse
 import contextlib

@@ -53,6 +53,7 @@ overtaken starts with a status line that names its successor.
 - [release-governor](release-governor.md): One account of P4 for gates and pumps, and the two gate drivers that competed; [gate-rules.patch](gate-rules.patch) is the loser.
 - [governor-minutes](governor-minutes.md) (partly replaced): The governor meters every alignment of the audit's minutes, since tuning did not help.
 - [slack-for-gauge-errors](slack-for-gauge-errors.md): Keeping P4 when level gauges are off by 5 cm.
+- [hidden-flow](hidden-flow.md): Setting aside the flow that two wrong gauges can hide at a drowned gate.
 - [pump-stations](pump-stations.md) (partly replaced): Pump stations after faults, and what their runs do to the gates below.
 - [level-hold](level-hold.md) (partly replaced): Holding a level within both P4 and the limits on wear.
 - [going-live](going-live.md) (partly replaced): Why gates closed when a site went live in dry weather, and how gauge offsets are handled.
@@ -69,6 +70,7 @@ overtaken starts with a status line that names its successor.
 
 - [rain-permits](rain-permits.md) (partly replaced): Rain gauges decide when a site may store, which restored the saving that the storage trial had cost.
 - [graded-revocations](graded-revocations.md): Today's revocation rule: a time that grows with the rain, and a threshold for each site.
+- [runoff-filter](runoff-filter.md): A slower filter keeps a surge from passing for runoff, wherever a gauge gives the warning.
 - [rain-gauges](rain-gauges.md): Gauges as sensors of sites: the bucket model, their placement and their log.
 - [sudden-cloudburst](sudden-cloudburst.md) (partly replaced): Why no level sensor can foresee a cloudburst, and the storage trial that followed.
 - [cloudburst-reserve](cloudburst-reserve.md) (replaced): Freeing storage from a forecast of the runoff, the design before permits.
@@ -233,6 +235,7 @@ overtaken starts with a status line that names its successor.
 - [cluster-evidence](cluster-evidence.md): Audit evidence that survives SIGKILL and real power loss.
 - [cluster-scale](cluster-scale.md): Runs on 1 to 1,000 machines, up to the first release.
 - [cluster-thousand](cluster-thousand.md): A run on 1,000 machines, which met three of four targets.
+- [cluster-time](cluster-time.md): Where the time of a storm on 1,000 machines goes.
 
 ## Decisions: Audit
 
@@ -263,7 +266,7 @@ overtaken starts with a status line that names its successor.
 - [fifth-review-of-checks](fifth-review-of-checks.md): Checks against planted defects, and three bugs of logins, returns and revocations.
 - [stale-reproducers](stale-reproducers.md): Reproducers that stopped before their trigger, and so proved nothing.
 - [ported-reproducers](ported-reproducers.md): The patch that runs all 126 on today's programs, and its results.
-- [plans-for-open-bugs](plans-for-open-bugs.md): Designs for the open bugs, none yet built.
+- [plans-for-open-bugs](plans-for-open-bugs.md): Designs for the open bugs.
 - [build-time](build-time.md): Shortening the first build.
 - [ci-time](ci-time.md): Bringing CI from about 45 minutes to about 20.
 - [manual-field-pages](manual-field-pages.md): Rewriting the manual's pages on the field programs.
@@ -273,12 +276,14 @@ overtaken starts with a status line that names its successor.
 
 - [fallback-floods-streets](fallback-floods-streets.md) (partly replaced): The fallback flooded streets.
 - [dry-weather-surges](dry-weather-surges.md) (partly open): Draining gates overflow in dry weather.
+- [draining-under-loss-bursts](draining-under-loss-bursts.md) (open): A city does not drain under long loss bursts.
 - [harm-behind-pinned-seeds](harm-behind-pinned-seeds.md) (partly open): Regression storms passed only by their seed, and hid a hunting gate and open gates that ignored their shares.
 - [overflow-of-pump-runs](overflow-of-pump-runs.md) (partly open): Control added to an overflow that pump runs cause every day.
 - [demand-for-dead-volume](demand-for-dead-volume.md): A well took the whole offer for water that it never pumps.
 - [throttled-beside-free-volume](throttled-beside-free-volume.md): A tank was throttled while the inlet was empty.
 - [outfall-weight-kept-tanks-full](outfall-weight-kept-tanks-full.md): A heavy outfall weight kept the tanks upstream from draining.
 - [off-line-tanks](off-line-tanks.md): Control added spill, overflow and flooding at off-line tanks, in four ways.
+- [tank-behind-its-gate](tank-behind-its-gate.md) (open): A tank that fills through its gate is shut too early.
 - [pumped-tank-stays-full](pumped-tank-stays-full.md): A pumped off-line tank is still full at the next storm.
 - [pumps-in-dry-weather](pumps-in-dry-weather.md): Two kinds of pump made control harmful in dry weather.
 - [pumps-out-of-starts](pumps-out-of-starts.md): A station used up its starts, and its float then made more.
@@ -290,6 +295,7 @@ overtaken starts with a status line that names its successor.
 - [wear-of-a-stuck-gate](wear-of-a-stuck-gate.md): A reboot counted wear for commands that a stuck gate had ignored.
 - [stop-replayed-as-a-reversal](stop-replayed-as-a-reversal.md): After a reboot, a gate's stops counted as reversals.
 - [p4-under-faults](p4-under-faults.md) (partly replaced): P4 broke under random faults.
+- [p4-at-a-boot-and-beside-an-order](p4-at-a-boot-and-beside-an-order.md): Rare failures of P4, among them a pump's excess that a reboot forgot.
 - [wrong-gauges-break-p4](wrong-gauges-break-p4.md): A wrong gauge breaks P4.
 - [gates-metered-as-the-first](gates-metered-as-the-first.md): Gates were metered by the wrong outlet, or too low.
 - [small-gate-without-a-grant](small-gate-without-a-grant.md): A small gate stays open after its grant has ended.

@@ -1,5 +1,7 @@
 # Auditing a missing rain permit
 
+**Status.** A surge now passes for runoff only where no covering gauge counts rain; see [runoff-filter](runoff-filter.md).
+
 **Problem.** A handover exempts a site's whole release from P4. With permits, a controller that claimed to have none could hand over for ever, and the audit took its word.
 
 **Where the claim is recorded.** A row for each change of state needed a new evidence file in both hosts. Log records can be lost with a disk. `HandoverRow` already exists once a

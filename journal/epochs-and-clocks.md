@@ -1,5 +1,7 @@
 # A clock that was set back repeated an epoch
 
+**Status.** [final-states-from-the-site](final-states-from-the-site.md) fixed the repeat of an epoch that only the store had.
+
 ## The problem
 
 A site with a new disk, no count in its PLC and no answer from the historian took its epoch from its clock. Two such boots with one clock reading got the same epoch, and the second one's

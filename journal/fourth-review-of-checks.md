@@ -1,5 +1,7 @@
 # A fourth review of the checks
 
+**Status.** Its two open bugs of orders are fixed; see [final-states-from-the-site](final-states-from-the-site.md). [replay](replay.md) fixed the saving behind stuck gates.
+
 The reviewer had written none of these. The question for each was which wrong result it accepts.
 
 | check | what it accepted | verdict |

@@ -18,7 +18,7 @@ momentum equation, and the edits to SWMM's copy of a model. The table of 30 publ
 
 **The journal.** Moving the entries into `decisions/` and `bugs/` would have broken the paths that comments and commits name, so
 only the index separates them. To find outdated entries, a script listed each identifier that an entry names and the code lacks.
-That flagged 59 entries, some of them falsely, and missed designs whose names had survived. Reading all entries gave 117 with a status line.
+That flagged 59 entries, some of them falsely, and missed designs whose names had survived. Reading all entries gave about 120 with a status line.
 
 **A wrong guess.** I expected the stale entries to be mostly bugs that were still called open. Most were fixes to an inference that a
 later redesign had deleted: version 1 of the control block, the meter ledger's rules, and the cloudburst reserve.

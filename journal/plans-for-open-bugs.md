@@ -1,5 +1,7 @@
 # Plans for open bugs (open)
 
+**Status.** Partly done. See [p4-at-a-boot-and-beside-an-order](p4-at-a-boot-and-beside-an-order.md) for a pump's excess, [hidden-flow](hidden-flow.md) for the drowned gate, [runoff-filter](runoff-filter.md) for surges, [relative-store-path](relative-store-path.md) for `restore`, and [accounts-in-backups](accounts-in-backups.md) for `backup`'s writes.
+
 Each plan is a design that has not been built or measured. Control has its own in [rain permits](rain-permits.md) and [slack for gauge errors](slack-for-gauge-errors.md).
 
 ## Orders

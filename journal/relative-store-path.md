@@ -1,5 +1,7 @@
 # With a relative `store`, the commands used a file that the historian did not
 
+**Status.** Fixed. `restore` now needs `--store` in the case that this entry first left open.
+
 **Found by** the independent test of earlier leads. A pilot's historian moved from the deployment's directory to its installed place.
 `restore` then wrote a file that it never read, and a later `backup` copied that file, with 1 of the 6 m3, and said "verified".
 

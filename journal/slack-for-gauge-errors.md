@@ -1,5 +1,7 @@
 # Slack in P4 for gauges that are off by 5 cm
 
+**Status.** The drowned gate is fixed ([hidden-flow](hidden-flow.md)), and so is seed 83201127 ([p4-at-a-boot-and-beside-an-order](p4-at-a-boot-and-beside-an-order.md)). The movable weir is still a known issue.
+
 **Problem.** With `offset_m = [-0.05, 0.05]` and `warmup_h = 12`, P4 broke in 17 of 48 generated storms (16 cities, default settings). It also broke with no fault at
 a [small gate](small-gate-without-a-grant.md), and in fault seed 52001408 after a drifting gauge was repaired.
 

@@ -1,7 +1,5 @@
 # The governor backed releases with inflow that was not there
 
-**Status.** `steep-gates-drain-too-far` is no longer an expected failure: at the defaults its median run does no harm. See [dry-weather-surges](dry-weather-surges.md).
-
 **Found by** the fault search. Each seed released more than its holding and its exempt flow, and is now a regression test.
 
 | seed | cause | fix | test |
