@@ -59,3 +59,22 @@ so the next read starts early instead. One viewer then had a median of 2 ms. Wit
 
 - Writing five years takes 55 minutes, a third of it in SQLite's search by row id.
 - `rehearse` filled 4 GB in two minutes: it raised each PLC's boot count to a clock epoch of 157 million by increments. That is now one step.
+
+## A second pass
+
+Three targets were missed: 2.4 s without a commit in `revoke`, a p99 of up to 2.9 s, and a report of 10.2 s. The guess was that the machine's load explained all three. It explained much of the report, and not the other two.
+
+| cause | change | gain |
+| --- | --- | --- |
+| Closing the store waited up to 10 s for any open query, to truncate the log | A reopening does not wait | The old programs paused for 8.25 s in `revoke` beside `watch`, at a load of 250. This is the likely cause; it was not traced in that run |
+| Orders were verified twice and sorted in SQL, and a look-up was prepared for each site | Once, in C++, and cached | A start and 5 s of running on 2.7 years: 1.69 to 1.28 s of CPU time |
+| Loading the orders is a third of an opening | A second connection loads them meanwhile | Start: 1.5 to 2.1 s before at a load of 47, 1.3 to 1.8 s after at 51 to 70. It costs 0.3 s of CPU time, since that thread verifies them again |
+| Viewers waited when a read outlasted its snapshot, after anyone's order, and for each check of the directory, on two threads | The old snapshot serves during a slow read; an order expires it only for its own login; the check has a thread; 16 threads | p99 of 271 ms before at a load of 231; 15 ms at 154 and 38 ms at 390 after. Not measured one by one |
+| A report searched twice for the rain, and parsed the historian's file four times | Once each | 4.7 to 3.8 s of CPU time on 2.7 years. Finding silent gauges has since added 0.6 s |
+| Half of a report is one scan | That scan and the sites' files have threads | Alternating at loads of 22 to 42, with the row above: 7.0, 9.1 and 8.3 s before; 5.2, 6.5 and 5.5 s after. The report's counts of records may be one commit newer than its spills |
+
+Retiring a site without reopening the store was rejected: it is a second path that no fault search covers, and `apply` and repairs would still reopen.
+Loading only the current orders was rejected too, since an old order's copy from a gateway would then pass for a new one. So an opening still grows with the number of orders.
+
+At loads over 150, plain commits were up to 2.2 s apart, before and after, while the historian used 1 s of CPU time in a minute. That is the shared disk or the scheduler, and was not traced.
+One run's figure for a repair was void: the benchmark wrote its report of damage just before the commit that deletes such reports. It now waits for two commits first.
