@@ -235,7 +235,7 @@ overtaken starts with a status line that names its successor.
 - [cluster-evidence](cluster-evidence.md): Audit evidence that survives SIGKILL and real power loss.
 - [cluster-scale](cluster-scale.md): Runs on 1 to 1,000 machines, up to the first release.
 - [cluster-thousand](cluster-thousand.md): A run on 1,000 machines, which met three of four targets.
-- [cluster-time](cluster-time.md): Where the time of a storm on 1,000 machines goes.
+- [cluster-time](cluster-time.md): Where the time of a storm on 500 machines goes.
 
 ## Decisions: Audit
 

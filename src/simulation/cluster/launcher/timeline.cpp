@@ -1,5 +1,8 @@
 #include "simulation/cluster/launcher/timeline.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
@@ -46,13 +49,21 @@ nlohmann::json encode_plant(const PlantStatus& status) {
           {"replies", encode_histogram(status.replies)}};
 }
 
+// A failed write is ignored, since a full disk must stop no controller. A std::ofstream that is cleared after
+// one overruns its buffer.
+void append_text(const FileDescriptor& file, std::string_view text) {
+  [[maybe_unused]] const ssize_t size = ::write(file.get(), text.data(), text.size());
+}
+
 }  // namespace
 
 Timeline::Timeline(const RunPlan& plan, int64_t planned_us)
-    : plan_(plan), file_(plan.paths.get_run_directory() / kTimelineFileName, std::ios::app) {
+    : plan_(plan),
+      file_(::open((plan.paths.get_run_directory() / kTimelineFileName).c_str(),
+                   O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644)) {
   const std::span<const SiteIndex> sites = plan.get_local_sites();
   // A power loss may have left a part of a line.
-  file_ << '\n';
+  append_text(file_, "\n");
   append_line("planned", planned_us,
               {{"host_index", plan.options.host_index},
                {"speed", plan.options.speed},
@@ -87,12 +98,10 @@ void Timeline::record_counters(const Machine& machine, int64_t now_ms) {
   append_line("counters", read_monotonic_us(), fields);
 }
 
-// A failed write is ignored, since a full disk must stop no controller.
 void Timeline::append_line(std::string_view event, int64_t monotonic_us, const nlohmann::json& fields) {
   nlohmann::json line{{"event", event}, {"monotonic_us", monotonic_us}};
   line.update(fields);
-  file_.clear();
-  file_ << line << '\n' << std::flush;
+  append_text(file_, line.dump() + '\n');
 }
 
 }  // namespace stormmesh::cluster

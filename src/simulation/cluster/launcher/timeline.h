@@ -3,10 +3,10 @@
 #pragma once
 
 #include <cstdint>
-#include <fstream>
 #include <nlohmann/json_fwd.hpp>
 #include <string_view>
 
+#include "platform/support/file.h"
 #include "simulation/cluster/launcher/machine.h"
 #include "simulation/cluster/launcher/run_plan.h"
 
@@ -27,7 +27,7 @@ class Timeline {
   void append_line(std::string_view event, int64_t monotonic_us, const nlohmann::json& fields);
 
   const RunPlan& plan_;
-  std::ofstream file_;
+  FileDescriptor file_;  // Invalid if the file could not be opened.
   bool is_ready_ = false;
   int64_t next_counters_ms_ = 0;
 };
