@@ -41,8 +41,10 @@ The unchanged scripts were not run there again, so the ported PLCs themselves ha
 | --- | --- | --: | --: | --: |
 | 5901b3ba | all 126 | 126 | 0 | 0 |
 | e6119a02 | `leads`, `log`, `plc` and `study` | 62 | 0 | 1 |
+| ad8d7c51 | `orders`, `record`, `ring_resend_delays_lockout`, and 17 of `operator` | 56 | 0 | 1 |
 
-The whole set takes 36 minutes with four jobs on a busy machine. The one without a verdict was `ring_resend_delays_lockout`, which did not log its 100,000 records in time, at a load average near 150 on 32 cores.
+The whole set takes 36 minutes with four jobs on a busy machine. On e6119a02 the one without a verdict was `ring_resend_delays_lockout`, which did not log its 100,000 records in time, at a load average near 150 on 32 cores.
+On ad8d7c51 it was `removal_behind_revoked_relay`, whose first spill was not booked. It may have preceded the meter's first reading; that was not traced.
 The bug of `restore_writes_unused_store` was still a known issue on 3cb40b1b; `restore` now refuses that case.
 
 ## Wrong guesses
