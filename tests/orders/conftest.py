@@ -1,3 +1,15 @@
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
 from cluster.conftest import city_directory, workspace
 
 __all__ = ["city_directory", "workspace"]
+
+
+@pytest.fixture
+def tmp_path() -> Iterator[Path]:
+    """In memory: at 100 times real time, a sync of 0.1 s on a busy disk outlasts a command's deadline."""
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as name:
+        yield Path(name)

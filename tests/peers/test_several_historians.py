@@ -7,7 +7,8 @@ import signal
 import sqlite3
 import subprocess
 import sys
-from collections.abc import Callable
+import tempfile
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -131,7 +132,15 @@ def test_watch_shows_its_own_release_although_only_the_other_historian_has_it(
         assert list_orders_in_force() == []
 
 
-def test_a_peer_stands_in_for_the_dead_one_of_two_gateways(pilot: Pilot) -> None:  # noqa: F811
+@pytest.fixture
+def memory_pilot() -> Iterator[Pilot]:
+    """At the pilot's speed, a busy disk's syncs make a historian silent to its peer."""
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as name, contextlib.closing(Pilot(Path(name))) as rig:
+        yield rig
+
+
+def test_a_peer_stands_in_for_the_dead_one_of_two_gateways(memory_pilot: Pilot) -> None:
+    pilot = memory_pilot  # noqa: F811
     pilot.edit_sites(r"^(R\d,.*),true,", r"\1,false,")
     add_historian(pilot.path / "field.toml")
     pilot.commission()
