@@ -70,7 +70,16 @@ The figures of this table precede the mesh's rest in dry weather and the joining
 | 40 sites, 90 days: spill and flooding in m3 | 20,673; 23.2 | 20,441 and 20,353; 27.9 and 26.1 |
 
 The second is 1.1% above the higher seed, and two seeds say little of the scatter. Its `passive` differs by 0.6%, with identical inflow, presumably from the pumps' phase.
-An unbroken year of Lindmere under `mesh` was started for two seeds on 8 threads each, and stopped by a timeout of 14 minutes at 98%. That comparison is open.
+
+Lindmere's 2014 under `mesh`, on commit 3cb40b1b, with no broken promise in any run:
+
+| | river spill, m3 | flooding, m3 | 12/24 count |
+| --- | ---: | ---: | ---: |
+| 60 segments, seed 1 | 1,247,602 | 2,150 | 173 |
+| unbroken, seed 1 | 1,254,483 | 2,143 | 174 |
+| unbroken, seed 2 | 1,236,271 | 2,161 | 175 |
+
+The segments lie between the two seeds: 0.55% under and 0.92% over in spill, and within 0.5% in flooding. An unbroken year took 2,100 CPU s and 11 GB of disk.
 
 A year of Lindmere keeps 32 cores only 80% busy, because one wet spell without a cut takes 117 s. A decade keeps them 98% busy and joins no cut, yet takes 20.4 minutes against a target of 10.
 What is left is the cost of `mesh`, 9.5 s for each day with 32 running at once, against 1.1 s for `passive`; the target allows 4.2. The warm-ups are 492 half-days for each policy, or about 1.4% of the CPU time.
