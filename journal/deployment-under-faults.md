@@ -22,7 +22,7 @@ The rain peaks at minutes 50 and 110. Each group of sites includes a gateway, a 
 | --- | --- | --- |
 | 45 to 52 | 51 killed, 27 paused, 27 cut off | SQLite's machine destroyed, and replaced with an empty disk and no accounts file |
 | 65 to 70 | 27 return with an empty disk, and 27 with that of minute 38 | PostgreSQL's historian and `watch` paused |
-| 78 to 84 | 51 restarted; 50% loss on all their links | SQLite's cut off from every site and its peer, but not from operators |
+| 78 to 84 | 51 restarted; 50% loss between all sites | SQLite's cut off from every site and its peer, but not from operators |
 | 90 to 92 | | the PostgreSQL server crashes |
 | 102 to 122 | a tenth of the gauges dead and a twentieth blocked; 27 empty disks; 51 killed and started at once; the plant inlet killed | PostgreSQL's machine destroyed, and replaced empty |
 | 124 to 127 | | SQLite's returns with its disk of minute 38, while the other is killed |
