@@ -47,6 +47,43 @@ The rain peaks at minutes 50 and 110. Each group of sites includes a gateway, a 
 
 `check` plants a defect for each of the 41 rules in a copy of the record, and fails unless that rule then counts more violations.
 
+## The verdict
+
+**The run on the final code, `ad8d7c51`, did not pass.** The run before it, on `12eca1bf` and the fix of the page, had no violation. Both had their files on a tmpfs of a shared 32-core machine.
+The final run was not repeated.
+
+| | run C, seed 2 | final, seed 3 |
+| --- | ---: | ---: |
+| load average; hardware trips | 22 to 245; 35 | 104 to 512; 7,720 |
+| P1: commands, violations | 13,493, 0 | 9,868, 0 |
+| oldest data behind a command, as the plant dates it | 57.4 s | 61.2 s |
+| P2: applied commands that a store lacks at the end | 0 of 26,986 checks | **880** of 19,736 |
+| P2: final records that a store lacks; differences between the stores | 0; 0 | **60; 240** |
+| P2: holes, conflicts, gaps without a cause | 0 | 0 |
+| P3: imbalance in either store | 0 ml | 0 ml |
+| P4: checks, violations | 81,278, 0 | 46,629, 0 |
+| a historian calls a site complete too early | 0 of 412,086 | 0 of 88,901 |
+| a historian fails to become complete | 0 of 6 | **6** of 6 |
+| lockouts acknowledged; left pending after 3 minutes | 393; 12 | 19; 85 |
+| violations of the rules on orders | 0 | **1**, of `latch_listed` |
+| violations of the rules on pages, logins and exits | 0 | 0 |
+| planted defects found, of 41 | 41 | 39 |
+| river spill, m3; `passive` has 39,988 | 34,315 | 39,446 |
+| saving in river spill | 14% | 1.4% |
+| water still stored above `passive`'s, m3 | 5,886 | 555 |
+
+The simulator, with no fault, has 34,402 m3 on the final code. At minute 150 all of the saving is still in the sewer, in each of these runs.
+
+The final run shared the machine with a whole test run and did not keep up with speed 10. The controllers logged thousands of Modbus timeouts and `plc_failure` alarms, and the PLCs ran
+their own logic for 95% of the release minutes. So it tested P4's true flows and the orders only lightly; the defect planted in the releases went unfound. That of `catches_up` could add nothing to 6 of 6.
+
+All but one of the missing commands in each store lie beyond their site's last stored record, at about 100 sites, and each historian still listed about 250 sites as lacking. Some had waited for 80 minutes.
+The 60 final records had first appeared in the other store's last snapshot, and no record that was ever final is missing from both. The latch that a page did not list as open belongs to a lockout
+that was answered `pending`; a page shows it as ending once a release is sent, which this rule does not allow for, but the record does not confirm that case.
+
+That fits a backlog and shows no loss. But **it is not shown that those logs would have arrived, nor that overload alone stopped them**: the run ended first, and the sites' disks were not kept.
+Repeat the check on an idle machine, with `--keep-disks`. If sites still lag, look first at those behind the gateways that lost their disks.
+
 ## Runs before the final one
 
 | run | code | disks | violations |
