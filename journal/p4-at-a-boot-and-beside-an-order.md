@@ -31,3 +31,13 @@ This one took three, so the well offered 306 L/s with pumps of 243. The same tes
 
 Seed 91000208 of `--orders --gauge-offsets --storage-trial`. One gate was overridden at 0.63 and its sibling was open. The law followed the wear of the available gate, but during a handover that of the first.
 Each short revocation thus counted as two reversals, and the site stayed handed over for half an hour with no cause. It now goes on following the gate that was available last.
+
+## 10,000 new seeds
+
+On ad8d7c51, with `--gauge-offsets`, from 94000000 in steps of 100,000: 2,500 plain seeds, 2,500 of `--rain-gauges`, 2,000 of `--races` and 1,500 of `--islands`, all with `--storage-trial`, and 1,500 without it.
+**P4 broke in SEEDCOUNT, so the target of none is missed.** Both fail on 3cb40b1b too, and are expected failures now. No lease was ever granted twice.
+
+- 94102267: an open gate passed 28 L/s at a depth of 0.1 m with a holding of 7, and closed too late. That is the shallow flow of [hidden-flow](hidden-flow.md) again, and was not traced further.
+- 94101384: a site woke, and its permit read `expired` for one decision, 10 s before `held`. The audit found its gauge and radio working. It was not traced whether the map was late or the audit's travel time is too short.
+
+Each round of new seeds has found about one failure in 4,000, nearly all in the metering of small flows under offsets, and each fix removed only its own corner. A site that learned its gauges' offsets in dry weather would remove the class.
