@@ -35,7 +35,7 @@ Each short revocation thus counted as two reversals, and the site stayed handed 
 ## 10,000 new seeds
 
 On ad8d7c51, with `--gauge-offsets`, from 94000000 in steps of 100,000: 2,500 plain seeds, 2,500 of `--rain-gauges`, 2,000 of `--races` and 1,500 of `--islands`, all with `--storage-trial`, and 1,500 without it.
-**P4 broke in SEEDCOUNT, so the target of none is missed.** Both fail on 3cb40b1b too, and are expected failures now. No lease was ever granted twice.
+**P4 broke in two, so the target of none is missed.** Both fail on 3cb40b1b too, and are expected failures now. No lease was ever granted twice.
 
 - 94102267: an open gate passed 28 L/s at a depth of 0.1 m with a holding of 7, and closed too late. That is the shallow flow of [hidden-flow](hidden-flow.md) again, and was not traced further.
 - 94101384: a site woke, and its permit read `expired` for one decision, 10 s before `held`. The audit found its gauge and radio working. It was not traced whether the map was late or the audit's travel time is too short.
