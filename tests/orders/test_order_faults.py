@@ -82,6 +82,8 @@ def restart_afterwards(pid, final_signal=signal.SIGKILL):
         os.kill(pid, final_signal)
 
 
+# Instant syncs would narrow a race between the acknowledgement and the latch.
+@pytest.mark.parametrize("tmp_path", ["disk"], indirect=True)
 def test_an_acknowledged_lockout_holds_when_the_controller_freezes_at_once(workspace):
     control = Control(workspace, is_gateway=True, speed=10, duration_h=0.08)
     assert is_acknowledged(control.send_override(0.2))
