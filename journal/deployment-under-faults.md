@@ -84,6 +84,21 @@ that was answered `pending`; a page shows it as ending once a release is sent, w
 That fits a backlog and shows no loss. But **it is not shown that those logs would have arrived, nor that overload alone stopped them**: the run ended first, and the sites' disks were not kept.
 Repeat the check on an idle machine, with `--keep-disks`. If sites still lag, look first at those behind the gateways that lost their disks.
 
+## The same check on a machine that keeps up
+
+The failed run was repeated once, with the same seed, rules and faults, on cc7dd418. That is the same control law, and differs in the programs only by the launcher's timeline. Only builds and tests at idle priority shared the machine.
+**No rule was violated, and all 41 planted defects were found.** Both results stand: the first shows that a starved deployment can fall over an hour behind, and does not show that it recovers.
+
+| | |
+| --- | --- |
+| P1; P2; P4 | 14,524 commands; 557,224 final records, the same in both stores; 81,305 checks |
+| oldest data behind a command | 48.7 s, with no allowance |
+| applied commands behind a gap record, at sites whose disks were erased or rolled back | 5 |
+| a historian was complete again after | 433 to 759 s |
+| lockouts acknowledged; left pending after 3 minutes | 406, after a median of 36 s; 12 |
+| hardware trips | 22 |
+| river spill, m3; `passive`; the simulator with no fault | 34,438; 39,988; 34,402 |
+
 ## Runs before the final one
 
 | run | code | disks | violations |
