@@ -142,6 +142,19 @@ TEST(Postgres, ASendToAFrozenServerTimesOut) {
   EXPECT_THAT([&] { result.get(); }, ThrowsMessage<std::runtime_error>(HasSubstr("no reply within 30 s")));
 }
 
+TEST(Postgres, AStatementMayTakeLongerThanTheReplyTimeout) {
+  const PostgresServer server;
+  postgres::Session session(server.get_uri(), StoreAccess::kReadWrite);
+  EXPECT_EQ(session.query("SELECT 7 FROM pg_sleep(35)", {}).get_integer(0, 0), 7);
+}
+
+TEST_F(Failover, ACommitThatWaitsForADeadStandbyTimesOut) {
+  standby.crash();
+  EXPECT_THAT([&] { store.commit_reading(1); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("no reply within 30 s")));
+  EXPECT_EQ(store.acknowledged_item_count, 0);
+}
+
 TEST(Postgres, ErrorsNameTheCauseAndNotThePassword) {
   const PostgresServer server;
   const PostgresUri uri{server.get_uri().text + "&password=hidden"};

@@ -7,7 +7,6 @@ namespace stormmesh {
 UnverifiedRows::UnverifiedRows(Database& database)
     : insert_(database, "INSERT INTO unverified_rows VALUES(?, ?, ?, ?) ON CONFLICT DO NOTHING") {}
 
-// It selects rows here, because a condition that none meets can exceed PostgreSQL's reply timeout.
 void UnverifiedRows::merge_marks(Database& source) {
   source.get_connection().scan_query("SELECT * FROM unverified_rows", [&](const Row& row) {
     insert_.run(row.get_integer(0), row.get_integer(1), row.get_integer(2), view_as_text(row.get_bytes(3)));

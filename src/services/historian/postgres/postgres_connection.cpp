@@ -12,12 +12,14 @@ namespace stormmesh::postgres {
 namespace {
 
 // Every query has an index, which a plan that was made for an empty table might not use. The keepalives end
-// the session, and free the locks, of a machine that has died.
+// the session, and free the locks, of a machine that has died, and the connection check those of a killed
+// program's statement.
 constexpr const char* kSettings = R"sql(
 SET default_transaction_isolation = 'read committed';
 SET enable_seqscan = off;
 SET enable_bitmapscan = off;
 SET jit = off;
+SET client_connection_check_interval = '1s';
 SET lock_timeout = '10s';
 SET tcp_keepalives_idle = 5;
 SET tcp_keepalives_interval = 5;

@@ -17,13 +17,27 @@
 namespace stormmesh::postgres {
 namespace {
 
-// A server that sends nothing for this long is frozen, or waits for a standby that is down.
+// A server that neither sends nor works for this long is frozen, or waits for a standby that is down.
 constexpr int kReplyTimeoutMs = 30'000;
 constexpr int kCancellationCheckPeriodMs = 250;
 // Bounds what libpq buffers for a pipeline.
 constexpr size_t kMaxQueuedCount = 512;
 constexpr int kBinaryFormat = 1;
 constexpr int kFetchRowCount = 8192;
+
+// A pooler or a failover can give another session the same `pid`.
+constexpr const char* kSelectProcess = R"sql(
+SELECT pid, CAST(extract(epoch FROM backend_start) * 1e6 AS BIGINT) FROM pg_stat_activity
+WHERE pid = pg_backend_pid())sql";
+
+// A process that waits for its client has lost the connection. A commit may wait for a connected standby for
+// as long as the transaction took, since the standby has to write as much.
+constexpr const char* kSelectWorkingProcess = R"sql(
+SELECT FROM pg_stat_activity
+WHERE pid = $1 AND CAST(extract(epoch FROM backend_start) * 1e6 AS BIGINT) = $2
+  AND state = 'active' AND wait_event_type IS DISTINCT FROM 'Client'
+  AND (wait_event IS DISTINCT FROM 'SyncRep'
+       OR (now() - query_start < query_start - xact_start AND EXISTS (SELECT FROM pg_stat_replication))))sql";
 
 // A value of `target_session_attrs`. A standby confirms a commit before it replays it, so a reader there
 // could miss acknowledged records.
@@ -102,7 +116,7 @@ Parameter::Parameter(const SqlValue& value) {
 void Session::Deleter::operator()(pg_conn* handle) const { LIBPQ(PQfinish)(handle); }
 
 // libpq takes the last value of each keyword, so the URI overrides these defaults.
-Session::Session(const PostgresUri& uri, StoreAccess access) {
+Session::Session(const PostgresUri& uri, StoreAccess access) : uri_(uri), access_(access) {
   const std::array<const char*, 6> keywords{"fallback_application_name", "connect_timeout",
                                             "tcp_user_timeout", "target_session_attrs", "dbname"};
   const std::array<const char*, 6> values{"stormmesh", "5", "15000", get_server_role(access),
@@ -117,6 +131,9 @@ Session::Session(const PostgresUri& uri, StoreAccess access) {
   // A blocking send has no timeout, so a frozen server would hold a large COPY for ever.
   check_call(LIBPQ(PQsetnonblocking)(get_handle(), 1) == 0 ? 1 : 0);
   execute("SET client_min_messages = warning");
+  const Result process = query(kSelectProcess, {});
+  process_id_ = process.get_integer(0, 0);
+  start_us_ = process.get_integer(0, 1);
 }
 
 void Session::handle_notice(void* session, const pg_result* notice) {
@@ -248,12 +265,32 @@ void Session::wait_for_socket(bool has_output) {
                 0};
   for (int silent_ms = 0; poll(&socket, 1, kCancellationCheckPeriodMs) == 0;) {
     silent_ms += kCancellationCheckPeriodMs;
+    if (silent_ms >= kReplyTimeoutMs && is_server_working()) {
+      silent_ms = 0;
+    } else if (poll(&socket, 1, 0) != 0) {
+      break;  // The statement has ended meanwhile.
+    }
     if (silent_ms >= kReplyTimeoutMs || (is_cancelled_ && is_cancelled_())) {
       fail(fmt::format("no reply within {} s; the server is frozen, or its synchronous standby is down",
                        silent_ms / 1000.0));
     }
   }
   check_call(LIBPQ(PQconsumeInput)(get_handle()));
+}
+
+bool Session::is_server_working() {
+  if (!start_us_) {
+    return false;
+  }
+  try {
+    Session probe(uri_, access_);
+    probe.start_us_.reset();
+    probe.is_cancelled_ = is_cancelled_;
+    return probe.query(kSelectWorkingProcess, std::array{Parameter(process_id_), Parameter(*start_us_)})
+               .get_row_count() > 0;
+  } catch (const std::runtime_error&) {
+    return false;
+  }
 }
 
 Result Session::receive_result() {

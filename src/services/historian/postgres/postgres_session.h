@@ -1,5 +1,6 @@
-// One libpq connection, with a timeout on every wait. After any failure it is closed, which rolls back its
-// transaction, and every later call fails too.
+// One libpq connection, with a timeout on every wait. The timeout is renewed for as long as a second
+// connection finds the server at work on the statement, so it limits no statement's size. After any failure
+// the connection is closed, which rolls back its transaction, and every later call fails too.
 //
 // A wait is never cancelled: PostgreSQL then reports success for a commit that no standby has, with only a
 // warning. For the case that someone else cancels it, every warning is a failure.
@@ -107,11 +108,16 @@ class Session {
   void send_copy_message(const std::function<int()>& queue_message);
   bool flush_output();
   void wait_for_socket(bool has_output);
+  bool is_server_working();
   Result receive_result();
   Result receive_last_result();
   void check_call(int result);
   [[noreturn]] void fail(std::string message);
 
+  PostgresUri uri_;
+  StoreAccess access_;
+  std::optional<int64_t> start_us_;  // Of the server's process. Empty for one that must answer in time.
+  int64_t process_id_ = 0;
   std::string name_ = "PostgreSQL";
   std::string warning_;
   std::map<std::string, std::string> statement_names_;  // By SQL.
