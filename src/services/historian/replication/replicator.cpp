@@ -25,7 +25,11 @@ constexpr int64_t kRoundPeriodMs = 300'000;
 constexpr int64_t kFailoverTimeoutMs = 480'000;
 // Shorter than a round, so that the first round of a boot keeps the alarm of the last boot.
 constexpr int64_t kAlarmTimeoutMs = 240'000;
-// Catching up does not wait longer than this for a silent gateway.
+// A gateway whose session restarts this often before it is in step with the store has failed, until it has
+// kept its blocks for the period.
+constexpr uint32_t kMaxRestartCount = 3;
+constexpr int64_t kStablePeriodMs = 1'800'000;
+// Orders do not wait longer than this for the replica of a gateway that answers nothing.
 constexpr int64_t kReadTimeoutMs = 60'000;
 // While no replica has shown a record, the silent gateways have probably not been installed yet. One that
 // runs has had two requests by then.
@@ -69,6 +73,10 @@ Replicator::Replicator(const Catalogue& catalogue, const HistorianOptions& optio
   }
 }
 
+bool Replicator::Replica::has_failed(int64_t now_ms, int64_t timeout_ms) const {
+  return blocks.get_silence_ms(now_ms) >= timeout_ms || restart_count >= kMaxRestartCount;
+}
+
 Replicator::Replica* Replicator::find_replica(SiteIndex gateway) {
   const auto get_gateway = [](const Replica& replica) { return replica.blocks.get_gateway(); };
   const auto matches = std::ranges::equal_range(replicas_, gateway, {}, get_gateway);
@@ -86,7 +94,8 @@ uint64_t Replicator::add_commit(int64_t now_ms, std::span<const SiteKeyRange> ra
 }
 
 uint64_t Replicator::get_replicated_commit(SiteIndex site) const {
-  uint64_t commit = site_groups_[site].empty() ? 0 : last_commit_;
+  const size_t required_count = std::clamp<size_t>(replicas_.size(), 1, kReplicaCount);
+  uint64_t commit = site_groups_[site].size() < required_count ? 0 : last_commit_;
   for (const size_t index : site_groups_[site]) {
     commit = std::min(commit, replicas_[index].synced_commit);
   }
@@ -104,9 +113,23 @@ void Replicator::handle_reply(SiteIndex gateway, std::span<const uint8_t> reply)
   }
 }
 
+// Each record has two replicas, so one silent gateway has none of its own, unless another has lost its disk.
+bool Replicator::may_hold_unread_records(int64_t now_ms) const {
+  const auto is_being_read = [&](const Replica& replica) {
+    return !replica.has_been_read && replica.blocks.get_reply_age_ms(now_ms) < kReadTimeoutMs;
+  };
+  if (std::ranges::any_of(replicas_, is_being_read) || std::ranges::any_of(former_replicas_, is_being_read)) {
+    return true;
+  }
+  return !std::ranges::all_of(replicas_, &Replica::has_been_read) &&
+         std::cmp_greater_equal(std::ranges::count_if(replicas_, &Replica::was_empty),
+                                std::min(replicas_.size(), kReplicaCount));
+}
+
 bool Replicator::has_complete_replicas() const {
   const auto is_synced = [&](size_t index) {
-    return replicas_[index].synced_commit >= std::max<uint64_t>(restoring_commit_, 1);
+    return replicas_[index].synced_commit >= std::max<uint64_t>(restoring_commit_, 1) &&
+           replicas_[index].blocks.is_verified();
   };
   return !is_reading_ && std::ranges::all_of(groups_, [&](const ReplicaGroup& group) {
     return !group.empty() && std::ranges::all_of(group, is_synced);
@@ -190,28 +213,39 @@ bool Replicator::has_work(int64_t now_ms) const {
          });
 }
 
+void Replicator::follow_gateway(int64_t now_ms, Replica& replica) {
+  // A gateway that has booted may have lost its replica.
+  if (has_gateway_booted(replica)) {
+    replica.link_epoch = links_.get_epoch(replica.blocks.get_gateway());
+    replica.blocks.verify_next_block();
+  }
+  if (std::exchange(replica.session, replica.blocks.get_session()) != replica.blocks.get_session()) {
+    replica.inventory.clear();
+    replica.spare_index.reset();
+    replica.pending_reservations = list_reserved_sites();
+    replica.is_first_session = false;
+    ++replica.restart_count;
+    replica.restart_ms = now_ms;
+    needs_assignment_ = true;
+  } else if (replica.restart_count >= kMaxRestartCount ? now_ms >= replica.restart_ms + kStablePeriodMs
+                                                       : replica.synced_commit > 0) {
+    replica.restart_count = 0;
+  }
+  const bool is_available = !replica.has_failed(now_ms, kFailoverTimeoutMs);
+  needs_assignment_ |= std::exchange(replica.is_available, is_available) != is_available;
+  if (replica.blocks.is_synced()) {
+    replica.unsynced_reservations.clear();
+  }
+}
+
 void Replicator::advance(int64_t now_ms, const ArchiveGetter& get_archive,
                          const GatewayLinks::ItemHandler& restore_item) {
   for (Replica& replica : replicas_) {
-    // A gateway that has booted may have lost its replica.
-    if (has_gateway_booted(replica)) {
-      replica.link_epoch = links_.get_epoch(replica.blocks.get_gateway());
-      replica.blocks.verify_next_block();
-    }
-    const bool is_available = replica.blocks.get_silence_ms(now_ms) < kFailoverTimeoutMs;
-    needs_assignment_ |= std::exchange(replica.is_available, is_available) != is_available;
-    if (std::exchange(replica.session, replica.blocks.get_session()) != replica.blocks.get_session()) {
-      replica.inventory.clear();
-      replica.spare_index.reset();
-      replica.pending_reservations = list_reserved_sites();
-      replica.is_first_session = false;
-      needs_assignment_ = true;
-    }
-    if (replica.blocks.is_idle()) {
-      replica.unsynced_reservations.clear();
-    }
+    follow_gateway(now_ms, replica);
     read_blocks(replica, get_archive, restore_item);
-    replica.has_been_read |= !replica.blocks.is_reading();
+    if (!replica.blocks.is_reading() && !std::exchange(replica.has_been_read, true)) {
+      replica.was_empty = replica.blocks.is_empty();
+    }
   }
   for (Replica& replica : former_replicas_) {
     read_blocks(replica, get_archive, restore_item);
@@ -227,14 +261,14 @@ void Replicator::advance(int64_t now_ms, const ArchiveGetter& get_archive,
     start_round(now_ms, get_archive());
   }
   bool is_any_reading = std::ranges::any_of(former_replicas_, [&](const Replica& replica) {
-    return replica.blocks.get_silence_ms(now_ms) < kReadTimeoutMs;
+    return replica.blocks.get_reply_age_ms(now_ms) < kReadTimeoutMs;
   });
   for (Replica& replica : replicas_) {
     advance_batch(now_ms, replica);
     write_blocks(now_ms, replica, get_archive);
     replica.blocks.send_requests(now_ms);
     is_any_reading |= replica.is_first_session && replica.blocks.is_reading() &&
-                      replica.blocks.get_silence_ms(now_ms) < kReadTimeoutMs;
+                      replica.blocks.get_reply_age_ms(now_ms) < kReadTimeoutMs;
   }
   is_reading_ = is_reading_ && is_any_reading;
   acknowledge_commits(now_ms);
@@ -268,9 +302,8 @@ void Replicator::acknowledge_commits(int64_t now_ms) {
     one_copy_commit = std::min(one_copy_commit, group_commit);
   }
   // Every gateway then has the alarm `replica_failed`. Full spools would leave new records on one disk.
-  const bool has_no_replica = std::ranges::all_of(replicas_, [&](const Replica& replica) {
-    return replica.blocks.get_silence_ms(now_ms) >= kFailoverTimeoutMs;
-  });
+  const bool has_no_replica = std::ranges::all_of(
+      replicas_, [&](const Replica& replica) { return replica.has_failed(now_ms, kFailoverTimeoutMs); });
   links_.acknowledge_commits([&](uint64_t commit, int64_t commit_ms) {
     return has_no_replica ||
            commit <= (now_ms < commit_ms + kSecondCopyTimeoutMs ? all_copies_commit : one_copy_commit);
@@ -307,7 +340,7 @@ void Replicator::start_round(int64_t now_ms, Archive& archive) {
     replica.blocks.verify_next_block();
     replica.eviction_count = 0;
     update_window(replica, archive, state);
-    if (replica.blocks.get_silence_ms(now_ms) >= kAlarmTimeoutMs) {
+    if (replica.has_failed(now_ms, kAlarmTimeoutMs)) {
       state.failed_gateways.push_back(replica.blocks.get_gateway());
     }
   }
@@ -401,6 +434,7 @@ void Replicator::read_blocks(Replica& replica, const ArchiveGetter& get_archive,
       if (!get_archive().get_stored_keys(site).find_missing_keys(keys)) {
         continue;
       }
+      has_found_lost_records_ |= get_archive().get_monitor().get_damaged_keys(site).get_ranges().empty();
       restore_item(item);
       restoring_commit_ = last_commit_ + 2;  // The next commit may have begun already.
     }
@@ -441,7 +475,7 @@ void Replicator::write_reservations(Replica& replica) const {
 
 void Replicator::write_blocks(int64_t now_ms, Replica& replica, const ArchiveGetter& get_archive) const {
   // A full replica that lacks nothing evicts nothing.
-  if (replica.blocks.is_full() && replica.blocks.is_idle()) {
+  if (replica.blocks.is_full() && replica.blocks.is_synced()) {
     std::erase_if(replica.pending_sites, [&](SiteIndex site) {
       return !find_missing_keys(replica.inventory.get_keys(site), get_archive().get_stored_keys(site),
                                 replica.site_limit);
@@ -450,7 +484,7 @@ void Replicator::write_blocks(int64_t now_ms, Replica& replica, const ArchiveGet
   const bool needs_space =
       !replica.pending_sites.empty() || (!replica.pending_reservations.empty() && !replica.sites.empty());
   // A refill can outgrow the window before the next round narrows it. The evictions would then never end.
-  if (needs_space && replica.blocks.is_full() && replica.blocks.is_idle() &&
+  if (needs_space && replica.blocks.is_full() && replica.blocks.is_synced() &&
       last_commit_ >= restoring_commit_ && replica.eviction_count < ReplicaInventory::kSegmentCount) {
     const uint32_t first_index =
         replica.spare_index ? *replica.spare_index : evict_segment(replica, get_archive());

@@ -33,7 +33,7 @@ class Replicator {
   // Call once the store has committed the items that `links` has marked. `ranges` are its new records.
   // Returns the number of the commit.
   uint64_t add_commit(int64_t now_ms, std::span<const SiteKeyRange> ranges);
-  // The last commit that all the replicas of `site` hold, or 0.
+  // The last commit that two replicas of `site` hold, or that of the only gateway. 0 if there is none.
   uint64_t get_replicated_commit(SiteIndex site) const;
   void handle_reply(SiteIndex gateway, std::span<const uint8_t> reply);
 
@@ -46,6 +46,10 @@ class Replicator {
 
   // Whether a gateway that answers has yet to be read for the first time since the boot.
   bool is_reading() const { return is_reading_; }
+  // Whether a replica that has not been read since the boot may have records that no other had.
+  bool may_hold_unread_records(int64_t now_ms) const;
+  // Whether a replica has shown that the store is older than its last commit, or a new one.
+  bool has_found_lost_records() const { return has_found_lost_records_; }
   // Whether each site's replicas hold what the store had at the boot, and what has been restored since.
   bool has_complete_replicas() const;
   // For a gateway that has lost its disk, and will serve no read until it has been given an epoch.
@@ -69,6 +73,9 @@ class Replicator {
     bool is_first_session = true;
     bool is_available = true;
     bool has_been_read = false;  // Since the boot.
+    bool was_empty = true;       // When it was read.
+    uint32_t restart_count = 0;  // Of its session, since it was last in step with the store.
+    int64_t restart_ms = 0;      // Of the last.
     std::vector<SiteIndex> sites;
     uint64_t site_limit = UINT64_MAX;     // The window of each of `sites`, in records.
     std::optional<uint32_t> spare_index;  // Of the first block of the segment that is overwritten next.
@@ -81,12 +88,16 @@ class Replicator {
     std::set<SiteIndex> pending_sites;          // They may have records that it should hold and lacks.
     std::set<SiteIndex> pending_reservations;   // It lacks these of `reserved_epochs_`,
     std::set<SiteIndex> unsynced_reservations;  // and has yet to confirm these.
+
+    // Whether it has been silent for `timeout_ms`, or keeps losing its blocks.
+    bool has_failed(int64_t now_ms, int64_t timeout_ms) const;
   };
 
   using ReplicaGroup = std::vector<size_t>;  // The indices of the replicas of one site.
 
   Replica* find_replica(SiteIndex gateway);
   bool has_gateway_booted(const Replica& replica) const;
+  void follow_gateway(int64_t now_ms, Replica& replica);
   void start_round(int64_t now_ms, Archive& archive);
   void send_backhaul_notices(std::span<const SiteIndex> gateways);
   void assign_sites(const Archive& archive);
@@ -120,6 +131,7 @@ class Replicator {
   size_t notice_count_ = 0;
   int64_t next_round_ms_ = INT64_MAX;
   bool is_reading_ = true;
+  bool has_found_lost_records_ = false;
   bool needs_assignment_ = true;
 };
 
