@@ -25,6 +25,7 @@ using testing::IsEmpty;
 constexpr int64_t kRecoveryS = 1800;
 // Its window is about half an hour of the storm, which logs 30 records a minute.
 constexpr uint32_t kSmallBlockCount = 64;
+constexpr size_t kOldRecordCount = 100'000;
 
 class Replicas : public testing::Test {
  protected:
@@ -35,6 +36,31 @@ class Replicas : public testing::Test {
     start_storm(network.emplace(plan), 0.3);
     network->run_for(3600);
     stop_logging();
+  }
+
+  // Site 7 is retired, and its records fill so many blocks that a replica takes minutes to read.
+  void start_aged_network(std::vector<SiteIndex> gateways) {
+    NetworkPlan plan = make_chain_plan(8);
+    plan.gateways = std::move(gateways);
+    network.emplace(plan);
+    network->sites[7].stop();
+    network->retired_site = 7;
+    std::vector<Record> records{{{1, 1}, 0, RecordKind::kBoot}};
+    while (records.size() < kOldRecordCount) {
+      records.push_back(draw_command_record(network->random, 0));
+      records.back().key = {1, static_cast<uint32_t>(records.size())};
+    }
+    TestGateway().send_records(*network->historian, 7, records);
+    network->historian->commit(0);
+    network->start_historian();
+    start_storm(*network, 0.3);
+    network->run_for(kRecoveryS);
+    ASSERT_TRUE(network->historian->has_complete_replicas());
+  }
+
+  bool is_site_complete(SiteIndex site) const {
+    return HistorianReader(network->get_database_path()).read_statuses()[site].catch_up_stage ==
+           CatchUpStage::kComplete;
   }
 
   // Every command is acknowledged afterwards.
@@ -193,6 +219,112 @@ TEST_F(Replicas, P2ARecordThatIsNotProvisionalSurvivesEveryDiskButOneGateways) {
     records.resize(final_records.size());
     EXPECT_TRUE(records == final_records) << outage_s;
   }
+}
+
+TEST_F(Replicas, P2ARecordIsProvisionalWhileOneOfTwoGatewaysIsDown) {
+  start_network({0, 7});
+  network->sites[7].stop();
+  network->run_for(900);
+  const int64_t final_count = count_records("kind = 'command' AND NOT is_provisional");
+  log_storm(600);
+  EXPECT_EQ(count_records("kind = 'command' AND NOT is_provisional"), final_count);
+  network->sites[7].boot();
+  network->run_for(kRecoveryS);
+  EXPECT_GT(count_records("kind = 'command'"), final_count);
+  EXPECT_EQ(count_records("kind = 'command' AND is_provisional"), 0);
+}
+
+TEST_F(Replicas, AGatewayThatRebootsFasterThanItsReplicaIsReadHoldsUpNoRecord) {
+  start_aged_network({0, 3});
+  for (int boot = 0; boot < 10; ++boot) {
+    network->sites[3].boot();
+    network->run_for(120);
+    const int64_t stored_count = count_records("site = 'S0'");
+    network->run_for(60);
+    EXPECT_GE(count_records("site = 'S0' AND NOT is_provisional"), stored_count - 1) << boot;
+  }
+}
+
+TEST_F(Replicas, AGatewayThatKeepsLosingItsBlocksIsReplacedUntilItIsStable) {
+  start_aged_network({0, 1, 2});
+  TestSite& gateway = network->sites[2];
+  for (int boot = 0; boot < 30; ++boot) {
+    gateway.disk.bytes.resize(get_replica_offset(gateway.config.log));
+    gateway.boot();
+    network->run_for(60);
+  }
+  EXPECT_THAT(list_alarms(), ElementsAre("replica_failed"));
+  EXPECT_EQ(count_records(fmt::format("is_provisional AND time_ms < {}", network->now_ms - 600'000)), 0);
+  network->run_for(3600);
+  EXPECT_THAT(list_alarms(), IsEmpty());
+}
+
+TEST_F(Replicas, P2AreWrittenAgainAfterARebootWithAnOldOrDamagedReplica) {
+  for (const bool is_old : {true, false}) {
+    start_network({0});
+    TestSite& gateway = network->sites[0];
+    const auto get_blocks = [&] {
+      return std::span(gateway.disk.bytes).subspan(get_replica_offset(gateway.config.log));
+    };
+    const std::vector old_blocks(get_blocks().begin(), get_blocks().end());
+    log_storm(1800);
+    if (is_old) {
+      std::ranges::copy(old_blocks, get_blocks().begin());
+    } else {
+      std::ranges::fill(get_blocks().subspan(20 * kReplicaBlockSize, kDiskPageSize), 0);
+    }
+    gateway.boot();
+    lose_site_disk(7);
+    network->run_for(300);
+    replace_historian_disk();
+    network->run_for(kRecoveryS);
+    expect_every_command();
+  }
+}
+
+TEST_F(Replicas, P2ASiteIsMissingUntilALossyOrInterruptedReadOfItsReplicaHasEnded) {
+  start_aged_network({0});
+  replace_historian_disk();
+  network->run_for(30);
+  // A backhaul outage, and then one block whose replies are all lost.
+  for (const bool is_outage : {true, false}) {
+    std::optional<uint32_t> lost_index;
+    network->alter_packet = [&](SiteIndex /*sender*/, std::vector<uint8_t>& packet) {
+      if (packet[0] == kReplicaFrameTag) {
+        const uint32_t index = WireReader(packet).read<ReplicaHeader>().block_index;
+        lost_index = lost_index.value_or(index);
+        packet.resize(is_outage || index == lost_index ? 1 : packet.size());
+      }
+    };
+    network->run_for(180);
+    ASSERT_LT(count_records("site = 'S7'"), kOldRecordCount);
+    EXPECT_FALSE(is_site_complete(7)) << is_outage;
+  }
+  network->alter_packet = {};
+  network->run_for(kRecoveryS);
+  EXPECT_GE(count_records("site = 'S7'"), kOldRecordCount);
+  EXPECT_TRUE(is_site_complete(7));
+}
+
+TEST_F(Replicas, P2AGapStaysOpenAcrossBootsUntilTheReplicaHasBeenRead) {
+  start_network({0});
+  lose_site_disk(7);
+  network->sites[7].boot();
+  network->alter_packet = [&](SiteIndex /*sender*/, std::vector<uint8_t>& packet) {
+    packet.resize(packet[0] == kReplicaFrameTag ? 1 : packet.size());
+  };
+  replace_historian_disk();
+  for (int boot = 0; boot < 2; ++boot) {
+    network->run_for(kRecoveryS);
+    EXPECT_FALSE(is_site_complete(7)) << boot;
+    EXPECT_TRUE(HistorianReader(network->get_database_path()).read_completeness().is_catching_up) << boot;
+    network->start_historian();
+  }
+  network->alter_packet = {};
+  network->run_for(kRecoveryS);
+  expect_every_command();
+  EXPECT_TRUE(is_site_complete(7));
+  EXPECT_FALSE(HistorianReader(network->get_database_path()).read_completeness().is_catching_up);
 }
 
 TEST_F(Replicas, P2HoldARecordBeforeItIsAcknowledged) {

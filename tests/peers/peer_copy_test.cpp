@@ -4,8 +4,10 @@
 #include <deque>
 
 #include "common/postgres_server.h"
+#include "common/reported_backup.h"
 #include "core/protocol/status_frame.h"
 #include "platform/support/random.h"
+#include "services/historian/backup/restore.h"
 #include "services/historian/integrity/checked_tables.h"
 #include "services/historian/replication/key_ranges.h"
 #include "services/historian/store/level_table.h"
@@ -119,6 +121,11 @@ class PeerCopyTest : public testing::TestWithParam<std::string> {
     }
     std::ranges::sort(log, {}, [](const auto& row) { return row.first.key; });
     return log;
+  }
+
+  int64_t query_store(size_t index, std::string_view sql) const {
+    Database database(locations[index], StoreAccess::kReadOnly);
+    return query_integer(database, sql);
   }
 
   TemporaryDirectory directory;
@@ -277,6 +284,68 @@ TEST_P(PeerCopyTest, LevelsAreCopiedFarFasterThanACityMakesThemDespiteLoss) {
   Database database(locations[1], StoreAccess::kReadOnly);
   EXPECT_EQ(query_integer(database, "SELECT count(*) FROM level_rows"), kLevelCount);
   EXPECT_EQ(query_integer(database, "SELECT is_catching_up FROM heartbeat"), 0);
+}
+
+TEST_P(PeerCopyTest, ARefillThatASilentPeerInterruptsIsCatchingUpAcrossBoots) {
+  constexpr int64_t kLevelCount = 60'000;
+  start_with_levels(kLevelCount);
+  run_ticks(2);
+  ASSERT_LT(query_store(1, "SELECT count(*) FROM level_rows"), kLevelCount);
+  loss = 1;
+  for (int boot = 0; boot < 2; ++boot) {
+    run_ticks(30);
+    EXPECT_EQ(query_store(1, "SELECT is_catching_up FROM heartbeat"), 1);
+    EXPECT_THAT(list_store_alarms(locations[1]), Contains("missing_history"));
+    start_historian(1);
+  }
+  loss = 0;
+  run_ticks(20);
+  EXPECT_EQ(query_store(1, "SELECT count(*) FROM level_rows"), kLevelCount);
+  EXPECT_THAT(list_store_alarms(locations[1]), Not(Contains("missing_history")));
+
+  // A complete store needs no peer.
+  historians[0].reset();
+  start_historian(1);
+  run_ticks(30);
+  EXPECT_EQ(query_store(1, "SELECT is_catching_up FROM heartbeat"), 0);
+}
+
+TEST_P(PeerCopyTest, LevelsThatAPeerRegainsFromABackupAreCopied) {
+  start_with_levels(1000);
+  const std::filesystem::path backup_path = directory.get_path() / "backup.sqlite";
+  back_up_and_report(locations[0], backup_path);
+  run_sql(locations[0], "DELETE FROM level_rows WHERE time_ms < 3600000");
+  run_ticks(6);
+  ASSERT_EQ(query_store(1, "SELECT count(*) FROM level_rows"), 500);
+  historians[0].reset();
+  historians[1].reset();
+  restore_store({locations[0], catalogue, derive_historian_keys({}, catalogue.size()), backup_path});
+  start_historian(0);
+  start_historian(1);
+  run_ticks(6);
+  EXPECT_EQ(query_store(1, "SELECT count(*) FROM level_rows"), 1000);
+}
+
+TEST_P(PeerCopyTest, ConflictsAndLateClockStepsAreCopied) {
+  start_historian(1);
+  Database database(locations[0], StoreAccess::kReadWrite);
+  // Three for each key, so that some keys span two messages.
+  for (uint8_t index = 0; index < 120; ++index) {
+    Statement(database, "INSERT INTO conflicts VALUES(0, 1, ?, ?)")
+        .run(index / 3, std::vector<uint8_t>(40, index));
+  }
+  for (const int site : {1, 0}) {
+    Statement(database, "INSERT INTO clock_steps VALUES(?, ?, ?, ?, ?)")
+        .run_with_checksum(site, 2, 1, 60'000);
+    now_ms += 1'800'000;
+    run_ticks(4);
+  }
+  EXPECT_EQ(query_store(1, "SELECT count(*) FROM clock_steps"), 2);
+  start_historian(0);
+  run_ticks(4);
+  for (const size_t index : {0, 1}) {
+    EXPECT_EQ(query_store(index, "SELECT count(*) FROM conflicts"), 120);
+  }
 }
 
 TEST_P(PeerCopyTest, ASilentPeerRaisesAnAlarmAndHoldsUpNoCommit) {

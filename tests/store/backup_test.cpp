@@ -10,6 +10,7 @@
 #include "services/historian/orders/order_table.h"
 #include "services/historian/server/historian_config.h"
 #include "services/historian/server/historian_server.h"
+#include "services/historian/store/clock_step_table.h"
 #include "services/historian/store/level_table.h"
 #include "services/historian/store/status_rows.h"
 #include "store/test_stores.h"
@@ -177,6 +178,38 @@ TEST_P(Backup, P2ARestoreKeepsWhatTheStoreHasGainedSince) {
   EXPECT_EQ(read_levels(store.location).size(), 2);
   EXPECT_EQ(HistorianReader(store.location).read_alarm_actions().size(), 2);
   EXPECT_EQ(read_levels(result.replaced_path).size(), 2);
+}
+
+TEST_P(Backup, P3ARestoreAndAMoveKeepClockStepsAndAnnouncedEpochs) {
+  const auto store_step = [&](uint32_t epoch, int64_t step_ms) {
+    Database database(store.location, StoreAccess::kReadWrite);
+    Statement(database, "DELETE FROM clock_steps WHERE epoch = ?").run(epoch);
+    Statement(database, "INSERT INTO clock_steps VALUES(?, ?, ?, ?, ?)")
+        .run_with_checksum(1, epoch, epoch - 1, step_ms);
+    store.historian->handle_site_boot(1, epoch, epoch);
+  };
+  store_step(3, 40'000);
+  back_up_and_report(store.location, path);
+  store_step(3, 50'000);
+  store_step(4, 600'000);
+  store.commit_full_scrub();
+  store.historian.reset();
+  const fs::path moved_path = directory.get_path() / "moved.sqlite";
+  restore_to(moved_path);
+  std::vector<std::string> warnings;
+  carry_over_history(store.location, moved_path, store.catalogue,
+                     derive_historian_keys({}, store.catalogue.size()), warnings);
+  restore_to(store.location);
+  for (const StoreLocation& location : {store.location, StoreLocation(moved_path)}) {
+    Database database(location, StoreAccess::kReadOnly);
+    EXPECT_THAT(read_clock_steps(database),
+                testing::UnorderedElementsAre(Field(&ClockStep::step_ms, 50'000),
+                                              Field(&ClockStep::step_ms, 600'000)));
+    EXPECT_EQ(query_integer(database, "SELECT epoch FROM announced_epochs WHERE site_id = 1"), 4);
+  }
+  run_sql(store.location, "DELETE FROM clock_steps");
+  EXPECT_THAT([&] { back_up_and_report(store.location, path); },
+              ThrowsMessage<InputError>(HasSubstr("`clock_steps`")));
 }
 
 TEST_P(Backup, P2ABackupOfAStoreThatHasLostItsDiskDoesNotReplaceTheLastOne) {

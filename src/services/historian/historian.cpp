@@ -56,7 +56,7 @@ class Historian::Implementation {
       : catalogue(std::move(site_catalogue)),
         options(std::move(boot_options)),
         archive_(location, catalogue, options) {
-    archive_.get_catch_up().set_peer_copies(peers.list_copies());
+    archive_.get_catch_up().set_peer_copies(peers.list_copies(false));
     update_downlink_work(options.boot_ms);
   }
 
@@ -93,10 +93,11 @@ class Historian::Implementation {
     if (!replicator.is_reading()) {
       catch_up.finish_replicas();
     }
+    catch_up.set_unread_replicas(replicator.may_hold_unread_records(now_ms));
     if (has_peers()) {
       peers.begin_commit();
-      catch_up.set_peer_copies(peers.list_copies());
-      archive.get_monitor().set_peer_silent(peers.has_silent_peer());
+      catch_up.set_peer_copies(peers.list_copies(replicator.has_found_lost_records()));
+      archive.get_monitor().set_peer_state(peers.has_silent_peer(), catch_up.get_awaited_peer_bits() != 0);
     }
     if (stored_items_.empty() && stored_statuses_.entries.empty() && !catch_up.is_catching_up() &&
         !(needs_heartbeat && catch_up.is_heartbeat_due(now_ms))) {
@@ -120,6 +121,8 @@ class Historian::Implementation {
     const CatchUp& catch_up = archive.get_catch_up();
     SummaryAnswer answer{request.id, options.boot_id, collector.get_round_hash(),
                          now_ms - collector.get_round_ms()};
+    answer.restore_id = restore_id_;
+    answer.is_catching_up = catch_up.is_catching_up() || replicator.is_reading();
     for (size_t site = request.first_site;
          site < catalogue.size() && answer.sites.size() < kMaxPeerContentSize / sizeof(SiteSummary); ++site) {
       const SiteLog& log = archive.get_log(site);
@@ -403,6 +406,7 @@ class Historian::Implementation {
 
  private:
   Archive archive_;
+  int64_t restore_id_ = read_restore_id(archive_.get_database());
   AnnouncedEpochs announced_epochs_{archive_.get_database()};
   std::map<SiteIndex, std::pair<int64_t, int64_t>> epoch_requests_;  // The boot that asks, and since when.
   std::vector<ReceivedItem> stored_items_;
@@ -470,6 +474,15 @@ bool Historian::is_commit_awaited(int64_t now_ms) const {
 }
 
 bool Historian::has_complete_replicas() const { return implementation_->replicator.has_complete_replicas(); }
+
+PeerDependence Historian::get_peer_dependence() const {
+  Implementation& state = *implementation_;
+  const CatchUp& catch_up = state.await_archive().get_catch_up();
+  PeerDependence dependence =
+      state.peers.get_dependence(state.replicator.is_reading() || catch_up.lacks_sites());
+  dependence.needed_bits |= catch_up.get_awaited_peer_bits();
+  return dependence;
+}
 
 bool Historian::is_commit_urgent() const {
   return implementation_->has_open_orders && implementation_->has_urgent_items;

@@ -32,6 +32,12 @@ struct SiteKeyRange {
   KeyRange keys;
 };
 
+// The bits are by historian.
+struct PeerDependence {
+  uint8_t needed_bits = 0;  // They have, or may have, history that this store lacks.
+  uint8_t silent_bits = 0;
+};
+
 struct HistorianOptions {
   // Must differ from that of every earlier boot, also with an old or empty disk.
   uint32_t boot_id = 1;
@@ -130,6 +136,7 @@ class Historian {
   bool is_complete() const;
   // See Replicator.
   bool has_complete_replicas() const;
+  PeerDependence get_peer_dependence() const;
 
   // Call just before the destruction if the store will be opened again. That then waits for no reader.
   void expect_reopening();

@@ -1,23 +1,26 @@
 #include "services/historian/backup/history_merge.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <set>
 #include <tuple>
 
 #include "services/historian/integrity/checked_tables.h"
+#include "services/historian/integrity/unverified_rows.h"
 #include "services/historian/orders/order_table.h"
 #include "services/historian/store/alarm_actions.h"
 #include "services/historian/store/catalogue_table.h"
 #include "services/historian/store/level_table.h"
 #include "services/historian/store/status_rows.h"
 #include "services/historian/store/store_identity.h"
+#include "services/historian/store/store_tables.h"
 
 namespace stormmesh {
 namespace {
 
 // The columns of `alarm_actions` without `action_id`.
 using AlarmActionRow = std::tuple<int64_t, int64_t, std::string, std::string, int64_t, int64_t, std::string>;
-using ConflictRow = std::tuple<int64_t, int64_t, int64_t, std::vector<uint8_t>>;
 
 std::vector<AlarmActionRow> read_alarm_action_rows(Database& database) {
   verify_table(database, "alarm_actions");
@@ -33,19 +36,23 @@ std::vector<AlarmActionRow> read_alarm_action_rows(Database& database) {
   return rows;
 }
 
-std::vector<ConflictRow> read_conflict_rows(Database& database) {
-  std::vector<ConflictRow> rows;
-  for (Statement query(database, "SELECT site_id, epoch, sequence, slot FROM conflicts"); query.step();) {
-    const std::span<const uint8_t> slot = query.get_bytes(3);
-    rows.emplace_back(query.get(0), query.get(1), query.get(2), std::vector(slot.begin(), slot.end()));
+std::vector<std::string> list_key_columns(const StoreTable& table) {
+  std::vector<std::string> columns;
+  columns.reserve(table.key_indices.size());
+  for (const size_t index : table.key_indices) {
+    columns.push_back(table.columns[index]);
   }
-  return rows;
+  return columns;
 }
 
-std::vector<std::pair<uint32_t, SiteIndex>> read_order_keys(Database& database) {
-  std::vector<std::pair<uint32_t, SiteIndex>> keys;
-  for (Statement query(database, "SELECT order_id, site_id FROM orders"); query.step();) {
-    keys.emplace_back(query.get<uint32_t>(0), query.get<SiteIndex>(1));
+// Of an SQLite store, as SQL literals.
+std::vector<std::string> read_keys(const StoreTable& table, Database& database) {
+  std::vector<std::string> keys;
+  for (Statement query(database,
+                       fmt::format("SELECT quote({}) FROM {}",
+                                   fmt::join(list_key_columns(table), ") || ',' || quote("), table.name));
+       query.step();) {
+    keys.push_back(query.get_text(0));
   }
   return keys;
 }
@@ -58,7 +65,13 @@ std::vector<RowType> subtract_rows(std::vector<RowType> rows, const std::vector<
   return rows;
 }
 
-}  // namespace
+// A row of `source` replaces that of `target` with its key if the SQL `condition` holds.
+void merge_rows(const StoreTable& table, Database& source, Database& target, std::string_view condition) {
+  copy_table(table, source, target,
+             fmt::format("ON CONFLICT({}) DO UPDATE SET ({}) = (excluded.{}) WHERE {}",
+                         fmt::join(list_key_columns(table), ", "), fmt::join(table.columns, ", "),
+                         fmt::join(table.columns, ", excluded."), condition));
+}
 
 void merge_levels(Database& source, Database& target, int64_t from_ms) {
   LevelTable levels(target);
@@ -149,28 +162,59 @@ void merge_statuses(Database& source, Database& target) {
   }
 }
 
-void merge_conflicts(Database& source, Database& target) {
-  Statement insert(target, "INSERT INTO conflicts VALUES(?, ?, ?, ?) ON CONFLICT DO NOTHING");
-  for (const auto& [site, epoch, sequence, slot] : read_conflict_rows(source)) {
-    insert.run(site, epoch, sequence, slot);
+bool has_missing_rows(const StoreTable& table, Database& part, Database& whole) {
+  switch (table.kind) {
+    case TableKind::kHistory:
+    case TableKind::kOrders:
+      return !subtract_rows(read_keys(table, part), read_keys(table, whole)).empty();
+    case TableKind::kAlarmActions:
+      return !subtract_rows(read_alarm_action_rows(part), read_alarm_action_rows(whole)).empty();
+    case TableKind::kLevels:
+      return !contains_levels(whole, part);
+    default:
+      return false;
+  }
+}
+
+}  // namespace
+
+void merge_history_tables(Database& source, Database& target, int64_t levels_from_ms) {
+  for (const StoreTable& table : list_store_tables()) {
+    switch (table.kind) {
+      case TableKind::kLocal:
+      case TableKind::kDerived:
+        break;
+      case TableKind::kHistory:
+        merge_rows(table, source, target,
+                   read_heartbeat_ms(source) >= read_heartbeat_ms(target) ? "TRUE" : "FALSE");
+        break;
+      case TableKind::kAlarmActions:
+        merge_alarm_actions(source, target);
+        break;
+      case TableKind::kUnverifiedRows:
+        UnverifiedRows(target).merge_marks(source);
+        break;
+      case TableKind::kLevels:
+        merge_levels(source, target, levels_from_ms);
+        break;
+      case TableKind::kOrders:
+        merge_orders(source, target);
+        break;
+      case TableKind::kStatuses:
+        merge_statuses(source, target);
+        break;
+      case TableKind::kEpochs:
+        merge_rows(table, source, target, fmt::format("excluded.epoch >= {}.epoch", table.name));
+        break;
+    }
   }
 }
 
 std::optional<std::string_view> find_table_with_missing_rows(Database& part, Database& whole) {
-  const auto has_missing_rows = [&](const auto& read_rows) {
-    return !subtract_rows(read_rows(part), read_rows(whole)).empty();
-  };
-  if (has_missing_rows(read_order_keys)) {
-    return "orders";
-  }
-  if (has_missing_rows(read_alarm_action_rows)) {
-    return "alarm_actions";
-  }
-  if (has_missing_rows(read_conflict_rows)) {
-    return "conflicts";
-  }
-  if (!contains_levels(whole, part)) {
-    return "levels";
+  for (const StoreTable& table : list_store_tables()) {
+    if (has_missing_rows(table, part, whole)) {
+      return table.kind == TableKind::kLevels ? "levels" : std::string_view(table.name);
+    }
   }
   return std::nullopt;
 }

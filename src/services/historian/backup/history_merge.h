@@ -1,5 +1,5 @@
-// The history beside the records: levels, orders, alarms, alarm actions and conflicts. No site sends it
-// again, so it passes from store to store by merging.
+// The history beside the records. No site sends it again, so it passes from store to store by merging; see
+// TableKind.
 #pragma once
 
 #include <cstdint>
@@ -10,12 +10,9 @@
 
 namespace stormmesh {
 
-// Each adds to `target` what only `source` has, and belongs in a transaction of `target`.
-void merge_levels(Database& source, Database& target, int64_t from_ms = INT64_MIN);
-void merge_orders(Database& source, Database& target);
-void merge_alarm_actions(Database& source, Database& target);
-void merge_statuses(Database& source, Database& target);
-void merge_conflicts(Database& source, Database& target);
+// Adds to `target` what only `source` has, with the levels from `levels_from_ms` on. It belongs in a
+// transaction of `target`.
+void merge_history_tables(Database& source, Database& target, int64_t levels_from_ms = INT64_MIN);
 
 // The name of a table in which `part` has a row that `whole` lacks. Both are SQLite stores.
 std::optional<std::string_view> find_table_with_missing_rows(Database& part, Database& whole);

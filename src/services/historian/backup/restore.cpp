@@ -14,7 +14,7 @@
 #include "services/historian/backup/store_copy.h"
 #include "services/historian/integrity/record_repair.h"
 #include "services/historian/integrity/table_checks.h"
-#include "services/historian/integrity/unverified_rows.h"
+#include "services/historian/replication/peer_rows.h"
 #include "services/historian/sqlite/sqlite_files.h"
 #include "services/historian/store/catalogue_table.h"
 #include "services/historian/store/store_identity.h"
@@ -115,16 +115,11 @@ void merge_history(ReplacedStores& sources, const fs::path& path, const RestoreR
   Database target(path, StoreAccess::kReadWrite);
   prepare_database(target, request.catalogue, request.keys.deployment_id);
   Transaction transaction(target);
-  for (const auto merge_table : {merge_orders, merge_alarm_actions, merge_statuses, merge_conflicts}) {
-    sources.read_each([&](Database& source) { merge_table(source, target); });
-  }
-  sources.read_each([&](Database& source) {
-    merge_levels(source, target);
-    UnverifiedRows(target).merge_marks(source);
-  });
+  sources.read_each([&](Database& source) { merge_history_tables(source, target); });
   for (const std::string_view table : delete_inconsistent_rows(target.get_connection())) {
     warnings.push_back(describe_omitted_rows(table));
   }
+  mark_store_restored(target);
   transaction.commit();
 }
 

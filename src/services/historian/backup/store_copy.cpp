@@ -7,77 +7,13 @@
 #include "services/historian/historian.h"
 #include "services/historian/integrity/unverified_rows.h"
 #include "services/historian/sqlite/sqlite_connection.h"
-#include "services/historian/sqlite/sqlite_schema.h"
 #include "services/historian/store/key_table.h"
+#include "services/historian/store/store_tables.h"
 
 namespace stormmesh {
 namespace {
 
 constexpr size_t kBatchRecordCount = 16'384;
-
-// A table that has the same columns in both stores.
-struct Table {
-  std::string name;
-  std::vector<std::string> columns;
-  std::vector<std::string> types;  // As SQLite declares them.
-};
-
-// Of an SQLite database, without those whose columns differ in PostgreSQL.
-std::vector<Table> list_tables(Connection& sqlite_database) {
-  std::vector<Table> tables;
-  for (Statement query(
-           sqlite_database,
-           "SELECT tables.name, columns.name, columns.type FROM sqlite_schema AS tables, "
-           "pragma_table_info(tables.name) AS columns WHERE tables.type = 'table' AND tables.name NOT IN "
-           "('record_rows', 'runs', 'run_summaries') AND tables.name NOT GLOB 'sqlite_*' ORDER BY "
-           "tables.name, cid");
-       query.step();) {
-    if (tables.empty() || tables.back().name != query.get_text(0)) {
-      tables.push_back({query.get_text(0)});
-    }
-    tables.back().columns.push_back(query.get_text(1));
-    tables.back().types.push_back(query.get_text(2));
-  }
-  return tables;
-}
-
-// From the schema alone, since a store may also have tables of its users.
-std::vector<Table> list_common_tables() {
-  sqlite::SqliteConnection reference("a reference schema");
-  sqlite::migrate_schema(reference);
-  return list_tables(reference);
-}
-
-SqlValue read_value(const Row& row, int column, std::string_view type) {
-  if (row.is_null(column)) {
-    return {};
-  }
-  // SQLite's own rule for a column's affinity.
-  if (type.find("INT") != std::string_view::npos) {
-    return row.get_integer(column);
-  }
-  if (type == "REAL") {
-    return row.get_real(column);
-  }
-  const std::span<const uint8_t> bytes = row.get_bytes(column);
-  return type == "TEXT" ? SqlValue(view_as_text(bytes)) : bytes;
-}
-
-void copy_table(const Table& table, Database& source, Database& target) {
-  const std::string columns = fmt::format("\"{}\"", fmt::join(table.columns, "\", \""));
-  const std::unique_ptr<Cursor> insert =
-      target.get_connection().prepare(fmt::format("INSERT INTO \"{}\"({}) VALUES({})", table.name, columns,
-                                                  fmt::join(std::string(table.columns.size(), '?'), ", ")));
-  std::vector<SqlValue> values(table.columns.size());
-  source.get_connection().scan_query(
-      fmt::format("SELECT {} FROM \"{}\"", columns, table.name), [&](const Row& row) {
-        for (size_t column = 0; column < values.size(); ++column) {
-          values[column] = read_value(row, static_cast<int>(column), table.types[column]);
-        }
-        insert->bind(values);
-        insert->run();
-      });
-}
 
 // Returns the sites of the damaged rows.
 std::vector<SiteIndex> copy_records(Database& source, Database& target) {
@@ -117,11 +53,10 @@ void store_omitted_keys(Database& source, Database& target) {
 }  // namespace
 
 std::vector<std::string> list_user_tables(Database& sqlite_database) {
-  const std::vector<Table> common_tables = list_common_tables();
   std::vector<std::string> names;
-  for (Table& table : list_tables(sqlite_database.get_connection())) {
+  for (TableLayout& table : read_table_layouts(sqlite_database.get_connection())) {
     if (table.name != kBackupAccountTable &&
-        std::ranges::count(common_tables, table.name, &Table::name) == 0) {
+        std::ranges::count(list_store_tables(), table.name, &StoreTable::name) == 0) {
       names.push_back(std::move(table.name));
     }
   }
@@ -138,7 +73,7 @@ std::vector<SiteIndex> save_snapshot(Database& source, const std::filesystem::pa
   Transaction transaction(target);
   target.get_connection().create_schema();
   source.get_connection().begin_snapshot();
-  for (const Table& table : list_common_tables()) {
+  for (const StoreTable& table : list_store_tables()) {
     target.execute(fmt::format("DELETE FROM \"{}\"", table.name));
     copy_table(table, source, target);
   }
@@ -155,7 +90,7 @@ std::vector<SiteIndex> save_snapshot(Database& source, const std::filesystem::pa
 void load_snapshot(Database& source, Database& target) {
   Transaction transaction(target);
   target.get_connection().create_schema();
-  for (const Table& table : list_common_tables()) {
+  for (const StoreTable& table : list_store_tables()) {
     target.execute(fmt::format("DELETE FROM \"{}\"", table.name));
     copy_table(table, source, target);
   }

@@ -5,8 +5,8 @@
 #include "services/historian/backup/history_merge.h"
 #include "services/historian/backup/merge_source.h"
 #include "services/historian/backup/record_merger.h"
-#include "services/historian/integrity/unverified_rows.h"
 #include "services/historian/orders/order_table.h"
+#include "services/historian/replication/peer_rows.h"
 #include "services/historian/sqlite/sqlite_files.h"
 
 namespace stormmesh {
@@ -24,28 +24,20 @@ std::vector<StoreLocation> list_sources(const StoreLocation& location) {
   return sources;
 }
 
-// By a scan, because `count(*)` of years of levels can exceed PostgreSQL's reply timeout.
 int64_t count_levels_before(Database& database, int64_t time_ms) {
-  int64_t count = 0;
-  database.get_connection().scan_query(fmt::format("SELECT 1 FROM level_rows WHERE time_ms < {}", time_ms),
-                                       [&](const Row&) { ++count; });
-  return count;
+  return query_integer(database, fmt::format("SELECT count(*) FROM level_rows WHERE time_ms < {}", time_ms));
 }
 
 void merge_tables(Database& source, Database& target) {
   Transaction transaction(target);
-  merge_orders(source, target);
-  merge_alarm_actions(source, target);
-  merge_statuses(source, target);
-  merge_conflicts(source, target);
-  UnverifiedRows(target).merge_marks(source);
   // Once the historian has run on `target`, its heartbeat no longer dates the backup.
   const int64_t target_ms = read_heartbeat_ms(target);
   const int64_t from_ms = target_ms - kMaxStatusDelayMs;
   // A site's clock may be further behind than that.
   const bool has_older_levels = target_ms <= read_heartbeat_ms(source) &&
                                 count_levels_before(source, from_ms) == count_levels_before(target, from_ms);
-  merge_levels(source, target, has_older_levels ? from_ms : INT64_MIN);
+  merge_history_tables(source, target, has_older_levels ? from_ms : INT64_MIN);
+  mark_store_restored(target);
   transaction.commit();
 }
 

@@ -1,5 +1,7 @@
 #include "services/historian/ingest/catch_up.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 namespace stormmesh {
@@ -14,7 +16,7 @@ constexpr int64_t kHeartbeatPeriodMs = 1000;
 
 }  // namespace
 
-void CatchUp::start(int64_t boot_ms, const std::vector<SiteIndex>& lacking_sites,
+void CatchUp::start(const HistorianOptions& options, const std::vector<SiteIndex>& lacking_sites,
                     std::vector<SiteIndex> retired_sites) {
   Transaction transaction(database_);
   database_.execute("DELETE FROM lacking_sites");
@@ -23,6 +25,20 @@ void CatchUp::start(int64_t boot_ms, const std::vector<SiteIndex>& lacking_sites
     insert.run(site);
     sites_[site] = {};
   }
+  for (Statement query(database_, "SELECT site_id FROM sites_with_open_gaps"); query.step();) {
+    if (sites_.contains(query.get<SiteIndex>(0))) {
+      open_gap_sites_.insert(query.get<SiteIndex>(0));
+    }
+  }
+  // The first historian's new store may be that of a new deployment. If not, its replicas show it.
+  const bool is_new_store = query_integer(database_, "SELECT time_ms FROM heartbeat") == 0;
+  const int64_t stored_bits = is_new_store && options.historian_index > 0
+                                  ? UINT8_MAX
+                                  : query_integer(database_, "SELECT awaited_peer_bits FROM heartbeat");
+  for (const size_t index : options.peer_indices) {
+    peer_bits_ |= 1U << index;
+  }
+  awaited_peer_bits_ = stored_bits & peer_bits_;
   for (size_t site = 0; site < catalogue_.size(); ++site) {
     if (catalogue_[site].is_gateway) {
       gateways_.push_back(site);
@@ -34,8 +50,41 @@ void CatchUp::start(int64_t boot_ms, const std::vector<SiteIndex>& lacking_sites
     statuses_.set_stage(site, CatchUpStage::kOrdersKnown);
   }
   statuses_.write_changed_rows(database_);
-  write_heartbeat(boot_ms);
+  write_heartbeat(options.boot_ms);
   transaction.commit();
+}
+
+void CatchUp::set_peer_copies(PeerCopies copies) {
+  peer_copies_ = std::move(copies);
+  awaited_peer_bits_ = (awaited_peer_bits_ | peer_copies_.due_peer_bits) & ~peer_copies_.copied_peer_bits;
+}
+
+CatchUpStage CatchUp::get_stage(SiteIndex site) const {
+  return open_gap_sites_.contains(site) && !sites_.contains(site) ? CatchUpStage::kComplete
+                                                                  : statuses_.get_stage(site);
+}
+
+bool CatchUp::has_all_copies(SiteIndex site) const {
+  return !lacks_replicas_ && !has_unread_replicas_ && !peer_copies_.lacks_records[site] &&
+         (awaited_peer_bits_ == 0 || !peer_copies_.has_uncopied_peer[site]);
+}
+
+void CatchUp::delete_site_row(std::string_view table, SiteIndex site) {
+  Statement(database_, fmt::format("DELETE FROM {} WHERE site_id = ?", table)).run(site);
+}
+
+void CatchUp::close_gaps() {
+  std::erase_if(open_gap_sites_, [&](SiteIndex site) {
+    if (!has_all_copies(site)) {
+      return false;
+    }
+    delete_site_row("sites_with_open_gaps", site);
+    if (!sites_.contains(site)) {
+      statuses_.set_stage(site, CatchUpStage::kComplete);
+      delete_site_row("lacking_sites", site);
+    }
+    return true;
+  });
 }
 
 void CatchUp::record_progress(int64_t now_ms, SiteIndex site, RecordKey key) {
@@ -51,6 +100,10 @@ void CatchUp::update_site(int64_t now_ms, SiteIndex site, const LogProgress& log
   }
   auto& [stage, has_gap] = entry->second;
   has_gap |= log.has_changed_gaps;
+  if (log.has_changed_gaps && open_gap_sites_.insert(site).second) {
+    Statement(database_, "INSERT INTO sites_with_open_gaps VALUES(?) ON CONFLICT DO NOTHING").run(site);
+    awaited_peer_bits_ |= peer_bits_ & ~peer_copies_.copied_peer_bits;
+  }
   const std::optional<RecordKey> target_key = statuses_.get_first_reported_key(site);
   if (!target_key) {
     return;
@@ -63,8 +116,9 @@ void CatchUp::update_site(int64_t now_ms, SiteIndex site, const LogProgress& log
 }
 
 void CatchUp::update_stages(OrderQueue& orders) {
+  close_gaps();
   std::erase_if(retired_sites_, [&](SiteIndex site) {
-    const bool is_complete = !lacks_replicas_ && !peer_copies_.lacks_records[site];
+    const bool is_complete = has_all_copies(site);
     if (is_complete) {
       statuses_.set_stage(site, CatchUpStage::kComplete);
     }
@@ -85,13 +139,13 @@ void CatchUp::update_stages(OrderQueue& orders) {
     } else if ((lacking.has_gap && lacks_replicas_) || may_lack_orders) {
       stage = std::min(stage, CatchUpStage::kOrdersKnown);
     }
-    statuses_.set_stage(site, stage);
-    if (stage == CatchUpStage::kComplete) {
-      Statement(database_, "DELETE FROM lacking_sites WHERE site_id = ?").run(site);
-      entry = sites_.erase(entry);
-    } else {
-      ++entry;
+    const CatchUpStage shown_stage =
+        open_gap_sites_.contains(site) ? std::min(stage, CatchUpStage::kOrdersKnown) : stage;
+    statuses_.set_stage(site, shown_stage);
+    if (shown_stage == CatchUpStage::kComplete) {
+      delete_site_row("lacking_sites", site);
     }
+    entry = stage == CatchUpStage::kComplete ? sites_.erase(entry) : std::next(entry);
   }
   orders.mark_unverified_lockouts(std::ranges::any_of(sites_, [&](const auto& entry) {
     return catalogue_[entry.first].is_gateway && !peer_copies_.has_order_copies[entry.first];
@@ -101,10 +155,12 @@ void CatchUp::update_stages(OrderQueue& orders) {
 void CatchUp::write_heartbeat(int64_t now_ms) {
   heartbeat_ms_ = now_ms;
   is_catching_up_ =
-      peer_copies_.lacks_rows || std::ranges::any_of(sites_, [&](const auto& entry) {
+      peer_copies_.lacks_rows || awaited_peer_bits_ != 0 || !open_gap_sites_.empty() ||
+      std::ranges::any_of(sites_, [&](const auto& entry) {
         return peer_copies_.lacks_records[entry.first] || is_awaited(now_ms, entry.first, kMinSiteWaitMs);
       });
-  Statement(database_, "UPDATE heartbeat SET time_ms = ?, is_catching_up = ?").run(now_ms, is_catching_up_);
+  Statement(database_, "UPDATE heartbeat SET time_ms = ?, is_catching_up = ?, awaited_peer_bits = ?")
+      .run(now_ms, is_catching_up_, awaited_peer_bits_);
 }
 
 bool CatchUp::is_heartbeat_due(int64_t now_ms) const { return now_ms >= heartbeat_ms_ + kHeartbeatPeriodMs; }

@@ -47,7 +47,7 @@ std::set<StoreMonitor::AlarmId> StoreMonitor::list_due_alarms(const RecordStore&
   if (has_silent_peer_.value_or(false)) {
     alarms.emplace(StoreAlarmKind::kHistorianDown, kNoSite);
   }
-  if (has_unmerged_store_ || database_.get_connection().has_malformed_predecessor()) {
+  if (has_unmerged_store_ || has_stalled_refill_ || database_.get_connection().has_malformed_predecessor()) {
     alarms.emplace(StoreAlarmKind::kMissingHistory, kNoSite);
   }
   for (size_t site = 0; site < site_count_; ++site) {

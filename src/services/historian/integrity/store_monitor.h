@@ -23,7 +23,10 @@ class StoreMonitor {
 
   const KeySet& get_damaged_keys(SiteIndex site) const { return damaged_keys_[site]; }
   void set_replica_state(ReplicaState state) { replica_state_ = std::move(state); }
-  void set_peer_silent(bool is_silent) { has_silent_peer_ = is_silent; }
+  void set_peer_state(bool has_silent_peer, bool awaits_peer) {
+    has_silent_peer_ = has_silent_peer;
+    has_stalled_refill_ = has_silent_peer && awaits_peer;
+  }
   // In a transaction.
   void update_alarms(int64_t now_ms, const RecordStore& store);
 
@@ -37,6 +40,7 @@ class StoreMonitor {
   Database& database_;
   size_t site_count_;
   bool has_unmerged_store_;
+  bool has_stalled_refill_ = false;
   std::optional<bool> has_silent_peer_;  // Empty without peers.
   std::vector<KeySet> damaged_keys_;     // By site.
   std::set<AlarmId> active_alarms_;

@@ -8,6 +8,7 @@
 #include "services/historian/store/version5_migration.h"
 #include "services/historian/store/version6_migration.h"
 #include "services/historian/store/version7_migration.h"
+#include "services/historian/store/version8_migration.h"
 
 namespace stormmesh::postgres {
 namespace {
@@ -171,7 +172,8 @@ void migrate_schema(Session& session) {
                                             {5, kVersion5Migration},
                                             {6, kVersion6Migration},
                                             {7, kVersion7Migration},
-                                            {7, kVersion7RecordMigration}}) {
+                                            {7, kVersion7RecordMigration},
+                                            {8, kVersion8Migration}}) {
     if (version < target_version) {
       session.execute(sql);
     }

@@ -92,7 +92,9 @@ void PeerCopier::handle_answer(int64_t now_ms, size_t historian_index, const Sum
   }
   peer->unanswered_tick_count = 0;
   if (std::exchange(peer->boot_id, answer.boot_id) != answer.boot_id) {
-    rows_.restart_peer(peer->index);
+    rows_.restart_peer(peer->index, answer.restore_id, hooks_.get_archive().get_database());
+    peer->has_current_rows = false;
+    peer->was_catching_up = answer.is_catching_up;
   }
   const int64_t drift_ms = answer.round_age_ms / kDriftDivisor;
   hooks_.handle_round({historian_index, answer.round_hash, peer->request_ms - answer.round_age_ms - drift_ms,
@@ -145,6 +147,7 @@ void PeerCopier::handle_answer(int64_t now_ms, size_t historian_index, const Row
   if (Peer* peer = find_peer(historian_index); peer != nullptr && answer.id == peer->row_request.id) {
     peer->is_row_request_due = rows_.handle_answer(peer->index, std::exchange(peer->row_request, {}), answer);
     peer->has_sent_rows |= !peer->is_row_request_due;
+    peer->has_current_rows |= !peer->is_row_request_due;
     peer->row_request_ms = INT64_MIN;
     send_due_requests(now_ms);
   }
@@ -220,15 +223,23 @@ void PeerCopier::finish_commit(int64_t now_ms) {
   send_due_requests(now_ms);
 }
 
-// A peer that falls silent is not awaited: the replicas and the sites then supply what they can.
-PeerCopies PeerCopier::list_copies() const {
-  PeerCopies copies{std::vector<bool>(catalogue_.size()), std::vector<bool>(catalogue_.size())};
+// No order waits for a peer that falls silent: the replicas and the sites then supply what they can.
+PeerCopies PeerCopier::list_copies(bool has_lost_records) const {
+  PeerCopies copies(catalogue_.size());
   for (const Peer& peer : peers_) {
-    copies.lacks_rows |= options_.has_readers && !peer.has_sent_rows && !peer.is_silent();
+    const bool has_rows = peer.has_sent_rows || !options_.has_readers;
+    copies.lacks_rows |= !has_rows && !peer.is_silent();
+    copies.due_peer_bits |= peer.boot_id || has_lost_records ? peer.get_bit() : 0;
+    if (has_rows &&
+        std::ranges::all_of(peer.sites, [](const PeerSite& site) { return site.copied.has_value(); })) {
+      // One peer with the whole history stands for the others.
+      copies.copied_peer_bits |= peer.was_catching_up ? peer.get_bit() : UINT8_MAX;
+    }
     for (size_t site = 0; site < catalogue_.size(); ++site) {
       const std::optional<Comparison>& copied = peer.sites[site].copied;
-      if (!copied && !peer.is_silent()) {
-        copies.lacks_records[site] = true;
+      if (!copied) {
+        copies.has_uncopied_peer[site] = true;
+        copies.lacks_records[site] = copies.lacks_records[site] || !peer.is_silent();
       }
       if (copied && copied->summary.has_copies != 0) {
         copies.has_order_copies[site] = true;
@@ -236,6 +247,20 @@ PeerCopies PeerCopier::list_copies() const {
     }
   }
   return copies;
+}
+
+PeerDependence PeerCopier::get_dependence(bool may_have_lost_records) const {
+  PeerDependence dependence;
+  for (const Peer& peer : peers_) {
+    const auto is_copied = [&](const PeerSite& site) {
+      return site.copied && site.copied->boot_id == peer.boot_id;
+    };
+    const bool has_copy = peer.has_current_rows && std::ranges::all_of(peer.sites, is_copied);
+    dependence.silent_bits |= peer.is_silent() ? peer.get_bit() : 0;
+    dependence.needed_bits |=
+        !has_copy && (peer.boot_id || !peer.is_silent() || may_have_lost_records) ? peer.get_bit() : 0;
+  }
+  return dependence;
 }
 
 bool PeerCopier::is_peer_ahead(SiteIndex site, RecordKey last_key) const {

@@ -46,8 +46,10 @@ class PeerCopier {
   void begin_commit();
   void finish_commit(int64_t now_ms);
 
-  // As of the last begin_commit.
-  PeerCopies list_copies() const;
+  // As of the last begin_commit. A store that `has_lost_records` needs a copy from a silent peer too.
+  PeerCopies list_copies(bool has_lost_records) const;
+  // From this boot alone.
+  PeerDependence get_dependence(bool may_have_lost_records) const;
   // Whether a peer is about to supply records of `site`, which the radio then need not carry.
   bool is_peer_ahead(SiteIndex site, RecordKey last_key) const;
   bool has_work() const { return !copies_.empty() || rows_.has_rows(); }
@@ -85,8 +87,11 @@ class PeerCopier {
     int64_t row_pass_ms = 0;             // When the pass over the tables last returned to the first.
     int duplicated_request_count = 0;    // This many further row requests are sent twice.
     bool has_sent_rows = false;          // A pass over its tables has ended since this boot.
+    bool has_current_rows = false;       // One has ended since the peer's boot too.
+    bool was_catching_up = true;         // At the first answer of its boot.
 
     bool is_silent() const;
+    uint8_t get_bit() const { return 1U << index; }
   };
 
   // Of one site, from one peer at a time.

@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <string>
 #include <variant>
 #include <vector>
 
@@ -41,9 +42,12 @@ struct SummaryAnswer {
   uint16_t round_hash = 0;  // See StatusCollector::get_round.
   int64_t round_age_ms = 0;
   std::vector<SiteSummary> sites;  // From `first_site` on. Empty past the last site.
+  int64_t restore_id = 0;          // See read_restore_id.
+  bool is_catching_up = false;
 
   static void transfer_fields(auto& archive, auto& self) {
-    transfer_values(archive, self.id, self.boot_id, self.round_hash, self.round_age_ms, self.sites);
+    transfer_values(archive, self.id, self.boot_id, self.round_hash, self.round_age_ms, self.sites,
+                    self.restore_id, self.is_catching_up);
   }
 };
 
@@ -71,12 +75,13 @@ struct RecordAnswer {
 
 struct RowRequest {
   PeerRequestId id;
-  uint8_t table_index = 0;        // See peer_rows.cpp.
+  uint8_t table_index = 0;        // Of the cursor at the historian that asks.
   std::vector<int64_t> last_key;  // The rows follow this key.
   int64_t end_value = INT64_MAX;  // The first column of their keys is below it.
+  std::string table_name;
 
   static void transfer_fields(auto& archive, auto& self) {
-    transfer_values(archive, self.id, self.table_index, self.last_key, self.end_value);
+    transfer_values(archive, self.id, self.table_index, self.last_key, self.end_value, self.table_name);
   }
 };
 

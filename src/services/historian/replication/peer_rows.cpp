@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 
 #include "core/protocol/wire.h"
+#include "platform/drivers/entropy.h"
 #include "services/historian/integrity/checked_tables.h"
 #include "services/historian/store/alarm_actions.h"
 
@@ -13,24 +15,37 @@ namespace stormmesh {
 namespace {
 
 struct CopiedTable {
-  std::string_view name;
-  std::string_view key_columns;
-  size_t key_column_count = 0;
-  size_t column_count = 0;
-  bool has_checksum = true;  // In its last column.
+  const StoreTable* layout = nullptr;
+  std::vector<std::string> key_columns;  // The integers with which the primary key starts.
+  bool is_recent = false;
 };
 
-// In the order of a pass, so that five years of levels hold up nothing else. The cursor of kRecentLevels
-// follows the present, and that of kLevels finds the rows that reached the peer behind it.
-enum TableIndex : uint8_t { kAlarmActions, kClockSteps, kUnverifiedRows, kRecentLevels, kLevels };
-constexpr CopiedTable kLevelTable{"level_rows", "time_ms, site_id, asset_id", 3, 6};
-constexpr auto kTables = std::to_array<CopiedTable>({
-    {"alarm_actions", "action_id", 1, 9},
-    {"clock_steps", "site_id, epoch", 2, 5},
-    {"unverified_rows", "site_id, major_key, minor_key", 3, 4, false},
-    kLevelTable,
-    kLevelTable,
-});
+// In the order of a pass. The levels have two cursors: the recent one follows the present, and the other
+// finds the rows that reached the peer behind it.
+std::vector<CopiedTable> select_copied_tables() {
+  std::vector<CopiedTable> tables;
+  for (const StoreTable& table : list_store_tables()) {
+    if (table.kind < TableKind::kHistory || table.kind > TableKind::kLevels) {
+      continue;
+    }
+    tables.push_back({&table});
+    for (const size_t index : table.key_indices) {
+      if (!table.is_integer(index)) {
+        break;
+      }
+      tables.back().key_columns.push_back(table.columns[index]);
+    }
+  }
+  tables.push_back(tables.back());
+  tables[tables.size() - 2].is_recent = true;
+  return tables;
+}
+
+const std::vector<CopiedTable>& list_copied_tables() {
+  static const std::vector<CopiedTable> kTables = select_copied_tables();
+  return kTables;
+}
+
 // The columns of `alarm_actions` before `action_id`.
 constexpr size_t kActionContentCount = 7;
 
@@ -38,7 +53,7 @@ constexpr size_t kActionContentCount = 7;
 constexpr int64_t kLevelDelayMs = 1'800'000;
 constexpr int kMaxRowCount = 80;
 
-enum class ValueType : uint8_t { kNull, kInteger, kNegativeInteger, kText };
+enum class ValueType : uint8_t { kNull, kInteger, kNegativeInteger, kText, kReal };
 
 void write_value(WireWriter& writer, const SqlValue& value) {
   if (const auto* integer = std::get_if<int64_t>(&value)) {
@@ -48,6 +63,9 @@ void write_value(WireWriter& writer, const SqlValue& value) {
     writer.write(ValueType::kText);
     writer.write_varint(text->size());
     writer.write_bytes(view_as_octets(std::as_bytes(std::span(*text))));
+  } else if (const auto* real = std::get_if<double>(&value)) {
+    writer.write(ValueType::kReal);
+    writer.write(std::bit_cast<uint64_t>(*real));
   } else {
     writer.write(ValueType::kNull);
   }
@@ -61,6 +79,8 @@ SqlValue read_value(WireReader& reader) {
       return ~static_cast<int64_t>(reader.read_varint(INT64_MAX));
     case ValueType::kText:
       return view_as_text(reader.read_bytes(reader.read_varint()));
+    case ValueType::kReal:
+      return std::bit_cast<double>(reader.read<uint64_t>());
     default:
       return {};
   }
@@ -75,9 +95,9 @@ std::vector<SqlValue> read_values(const Row& row, size_t first_column, size_t co
   return values;
 }
 
-bool is_damaged(const CopiedTable& table, std::span<const SqlValue> row) {
+bool is_damaged(const StoreTable& table, std::span<const SqlValue> row) {
   const auto* checksum = std::get_if<int64_t>(&row.back());
-  return table.has_checksum &&
+  return table.columns.back() == "checksum" &&
          (checksum == nullptr ||
           (*checksum != kNoChecksum && *checksum != compute_values_checksum(row.first(row.size() - 1))));
 }
@@ -109,35 +129,41 @@ void append_action(Database& database, std::span<const SqlValue> content) {
 }  // namespace
 
 std::optional<RowAnswer> answer_row_request(Database& database, const RowRequest& request) {
-  if (request.table_index >= kTables.size() ||
-      request.last_key.size() != kTables[request.table_index].key_column_count) {
+  const auto copied = std::ranges::find(list_copied_tables(), request.table_name,
+                                        [](const CopiedTable& entry) { return entry.layout->name; });
+  const size_t key_column_count = request.last_key.size();
+  if (copied == list_copied_tables().end() || copied->key_columns.size() != key_column_count) {
     return std::nullopt;
   }
-  const CopiedTable& table = kTables[request.table_index];
-  const std::unique_ptr<Cursor> query = database.get_connection().prepare(
-      fmt::format("SELECT {1}, {0}.* FROM {0} WHERE ({1}) > ({2}) AND {3} < ? ORDER BY {1} LIMIT {4}",
-                  table.name, table.key_columns, format_parameters(table.key_column_count),
-                  table.key_columns.substr(0, table.key_columns.find(',')), kMaxRowCount));
+  const StoreTable& table = *copied->layout;
+  const std::unique_ptr<Cursor> query = database.get_connection().prepare(fmt::format(
+      "SELECT {1}, {0}.* FROM {0} WHERE ({1}) > ({2}) AND {3} < CAST(? AS BIGINT) ORDER BY {1} LIMIT {4}",
+      table.name, fmt::to_string(fmt::join(copied->key_columns, ", ")), format_parameters(key_column_count),
+      copied->key_columns.front(), kMaxRowCount));
   std::vector<SqlValue> parameters(request.last_key.begin(), request.last_key.end());
   parameters.emplace_back(request.end_value);
   query->bind(parameters);
   RowAnswer answer{request.id, {}, std::vector<uint8_t>(kMaxPeerContentSize)};
   WireWriter writer(answer.rows);
   size_t size = 0;
-  while (query->step()) {
-    if (const std::vector row = read_values(*query, table.key_column_count, table.column_count);
+  std::vector<int64_t> previous_key;  // The last that differs from `answer.last_key`.
+  for (std::vector<int64_t> key(key_column_count); query->step();) {
+    if (const std::vector row = read_values(*query, key_column_count, table.columns.size());
         !is_damaged(table, row)) {
       std::ranges::for_each(row, std::bind_front(write_value, std::ref(writer)));
     }
-    // A row that fits no message is passed over.
-    if (writer.is_valid() || answer.last_key.empty()) {
-      answer.last_key.resize(table.key_column_count);
-      for (size_t column = 0; column < table.key_column_count; ++column) {
-        answer.last_key[column] = query->get_integer(static_cast<int>(column));
-      }
+    for (size_t column = 0; column < key_column_count; ++column) {
+      key[column] = query->get_integer(static_cast<int>(column));
     }
     if (!writer.is_valid()) {
+      // A row that fits no message is passed over. Rows that share `key` are all sent in the next answer.
+      if (answer.last_key.empty() || key == answer.last_key) {
+        answer.last_key = previous_key.empty() ? key : previous_key;
+      }
       break;
+    }
+    if (key != answer.last_key) {
+      previous_key = std::exchange(answer.last_key, key);
     }
     size = writer.get_size();
   }
@@ -145,19 +171,59 @@ std::optional<RowAnswer> answer_row_request(Database& database, const RowRequest
   return answer;
 }
 
+void mark_store_restored(Database& database) {
+  Statement(database, "UPDATE heartbeat SET restore_id = ?").run(draw_nonce() | 1U);
+}
+
+int64_t read_restore_id(Database& database) {
+  return query_integer(database, "SELECT restore_id FROM heartbeat");
+}
+
+void PeerRowCopier::restart_peer(size_t peer_index, int64_t restore_id, Database& database) {
+  cursors_.erase(peer_index);
+  if (restore_id != 0 &&
+      restore_id !=
+          query_integer(
+              database,
+              fmt::format("SELECT restore_id FROM peer_restores WHERE historian_index = {}", peer_index))) {
+    Transaction transaction(database);
+    Statement(
+        database,
+        "INSERT INTO peer_restores VALUES(?1, ?2) ON CONFLICT(historian_index) DO UPDATE SET restore_id = ?2")
+        .run(peer_index, restore_id);
+    database.execute("UPDATE heartbeat SET peer_levels_ms = 0");
+    transaction.commit();
+  }
+}
+
 RowRequest PeerRowCopier::make_request(int64_t now_ms, size_t peer_index, Database& database) {
+  const std::vector<CopiedTable>& tables = list_copied_tables();
   Position& cursor = cursors_[peer_index];
   if (cursor.last_keys.empty()) {
-    for (const CopiedTable& table : kTables) {
-      cursor.last_keys.emplace_back(table.key_column_count, -1);
+    for (const CopiedTable& table : tables) {
+      cursor.last_keys.emplace_back(table.key_columns.size(), -1);
+      if (table.layout->kind == TableKind::kLevels) {
+        cursor.last_keys.back()[0] = table.is_recent
+                                         ? now_ms - kLevelDelayMs
+                                         : query_integer(database, "SELECT peer_levels_ms FROM heartbeat");
+      }
     }
-    cursor.last_keys[kLevels][0] = query_integer(database, "SELECT peer_levels_ms FROM heartbeat");
-    cursor.last_keys[kRecentLevels][0] = now_ms - kLevelDelayMs;
   }
-  const int64_t level_end_ms = cursor.table_index == kLevels ? now_ms - kLevelDelayMs : now_ms;
+  // New rows of these tables may have any key.
+  if (cursor.table_index == 0 && now_ms >= cursor.next_rescan_ms) {
+    cursor.next_rescan_ms = now_ms + kLevelDelayMs;
+    for (size_t index = 0; index < tables.size(); ++index) {
+      if (tables[index].layout->kind == TableKind::kHistory) {
+        std::ranges::fill(cursor.last_keys[index], -1);
+      }
+    }
+  }
+  const CopiedTable& table = tables[cursor.table_index];
+  const int64_t level_end_ms = table.is_recent ? now_ms : now_ms - kLevelDelayMs;
   return {.table_index = cursor.table_index,
           .last_key = cursor.last_keys[cursor.table_index],
-          .end_value = cursor.table_index >= kRecentLevels ? level_end_ms : INT64_MAX};
+          .end_value = table.layout->kind == TableKind::kLevels ? level_end_ms : INT64_MAX,
+          .table_name = table.layout->name};
 }
 
 void PeerRowCopier::restart_pass(size_t peer_index) {
@@ -177,23 +243,30 @@ bool PeerRowCopier::handle_answer(size_t peer_index, const RowRequest& request, 
     cursor.last_keys[request.table_index] = answer.last_key;
     batches_.push_back({request.table_index, answer.rows});
   } else {
-    cursor.table_index = (request.table_index + 1) % kTables.size();
+    cursor.table_index = (request.table_index + 1) % cursor.last_keys.size();
   }
-  return has_rows || request.table_index != kLevels;
+  return has_rows || request.table_index + 1U != cursor.last_keys.size();
 }
 
 void PeerRowCopier::store_rows(Database& database, size_t peer_count) {
   Transaction transaction(database);
   for (const Batch& batch : std::exchange(batches_, {})) {
-    const CopiedTable& table = kTables[batch.table_index];
+    const StoreTable& table = *list_copied_tables()[batch.table_index].layout;
     const auto insert =
         database.get_connection().prepare(fmt::format("INSERT INTO {} VALUES({}) ON CONFLICT DO NOTHING",
-                                                      table.name, format_parameters(table.column_count)));
-    std::vector<SqlValue> row(table.column_count);
+                                                      table.name, format_parameters(table.columns.size())));
+    std::vector<SqlValue> row(table.columns.size());
     for (WireReader reader(batch.rows); !reader.is_at_end();) {
       std::ranges::generate(row, std::bind_front(read_value, std::ref(reader)));
+      for (size_t column = 0; column < row.size(); ++column) {
+        if (const auto* text = std::get_if<std::string_view>(&row[column]);
+            text != nullptr && table.types[column] == "BLOB") {
+          row[column] = view_as_octets(std::as_bytes(std::span(*text)));
+        }
+      }
       if (reader.is_valid()) {
-        batch.table_index == kAlarmActions ? store_alarm_action(database, row) : run_statement(*insert, row);
+        table.kind == TableKind::kAlarmActions ? store_alarm_action(database, table, row)
+                                               : run_statement(*insert, row);
       }
     }
   }
@@ -201,7 +274,7 @@ void PeerRowCopier::store_rows(Database& database, size_t peer_count) {
   if (cursors_.size() == peer_count) {
     int64_t copied_ms = INT64_MAX;
     for (const auto& [peer_index, cursor] : cursors_) {
-      copied_ms = std::min(copied_ms, cursor.last_keys[kLevels][0]);
+      copied_ms = std::min(copied_ms, cursor.last_keys.back()[0]);
     }
     Statement(database, "UPDATE heartbeat SET peer_levels_ms = ?").run(copied_ms);
   }
@@ -209,8 +282,8 @@ void PeerRowCopier::store_rows(Database& database, size_t peer_count) {
 }
 
 // The action with the highest id counts, so those that are later than the copied one are appended again.
-void PeerRowCopier::store_alarm_action(Database& database, std::span<const SqlValue> row) {
-  const CopiedTable& table = kTables[kAlarmActions];
+void PeerRowCopier::store_alarm_action(Database& database, const StoreTable& table,
+                                       std::span<const SqlValue> row) {
   Connection& connection = database.get_connection();
   const auto new_actions =
       connection.prepare("SELECT * FROM alarm_actions WHERE action_id > ? ORDER BY action_id");
@@ -230,7 +303,7 @@ void PeerRowCopier::store_alarm_action(Database& database, std::span<const SqlVa
       "SELECT * FROM alarm_actions WHERE time_ms > ? AND site_id = ? AND alarm = ? AND action != "
       "'acknowledge' ORDER BY action_id DESC LIMIT 1");
   later_actions->bind(row.first(3));
-  if (later_actions->step() && !is_damaged(table, read_values(*later_actions, 0, table.column_count))) {
+  if (later_actions->step() && !is_damaged(table, read_values(*later_actions, 0, table.columns.size()))) {
     const std::vector<uint8_t> bytes = encode_action(read_values(*later_actions, 0, kActionContentCount));
     Statement(database, "DELETE FROM alarm_actions WHERE action_id = ?")
         .run(later_actions->get_integer(kActionContentCount));

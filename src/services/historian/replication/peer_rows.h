@@ -1,5 +1,5 @@
-// Copies between historians the rows that no log holds: levels, operators' alarm actions, measured clock
-// steps and the marks of unverified rows. Each table is read in the order of its key, behind a cursor.
+// Copies between historians the rows that no log holds; see TableKind. Each table is read in the order of its
+// key, behind a cursor.
 #pragma once
 
 #include <cstdint>
@@ -9,17 +9,23 @@
 #include <vector>
 
 #include "services/historian/replication/peer_messages.h"
-#include "services/historian/store/database.h"
+#include "services/historian/store/store_tables.h"
 
 namespace stormmesh {
 
 // Leaves out damaged rows. Empty for a malformed request.
 std::optional<RowAnswer> answer_row_request(Database& database, const RowRequest& request);
 
+// For a store that has gained levels behind its peers' cursors. It belongs in the same transaction.
+void mark_store_restored(Database& database);
+// It changes with each mark_store_restored, and is 0 before the first.
+int64_t read_restore_id(Database& database);
+
 class PeerRowCopier {
  public:
   // Starts again at the first table of a peer that has booted, whose rows may have other keys now.
-  void restart_peer(size_t peer_index) { cursors_.erase(peer_index); }
+  // After a new `restore_id` it also starts at the first level.
+  void restart_peer(size_t peer_index, int64_t restore_id, Database& database);
   // Returns to the first table, so that a new alarm action does not wait for years of levels.
   void restart_pass(size_t peer_index);
   // The next request of a pass over the tables, without its id. `now_ms` is on the deployment's clock.
@@ -35,6 +41,7 @@ class PeerRowCopier {
   struct Position {
     uint8_t table_index = 0;
     std::vector<std::vector<int64_t>> last_keys;  // By table.
+    int64_t next_rescan_ms = 0;
   };
 
   struct Batch {
@@ -42,7 +49,7 @@ class PeerRowCopier {
     std::vector<uint8_t> rows;
   };
 
-  void store_alarm_action(Database& database, std::span<const SqlValue> row);
+  void store_alarm_action(Database& database, const StoreTable& table, std::span<const SqlValue> row);
 
   std::map<size_t, Position> cursors_;  // By peer.
   std::vector<Batch> batches_;

@@ -31,11 +31,14 @@ bool has_rows_of_layout(PageFile& file, std::span<const TreeLayout> layouts, con
   return false;
 }
 
-// The header may be damaged, so the names of version 7 and the rows of version 6 overrule it.
+// The header may be damaged, so the names of versions 7 and 8 and the rows of version 6 overrule it.
 int64_t infer_schema_version(PageFile& file, SqliteConnection& empty_database) {
   const std::map<std::string, uint32_t> names = read_root_numbers(file);
+  if (names.contains("peer_restores") || names.contains("sites_with_open_gaps")) {
+    return 8;
+  }
   if (names.contains("unverified_rows") || names.contains("epoch_ends")) {
-    return 7;
+    return file.read_user_version() == 8 ? 8 : 7;
   }
   // That view precedes `epoch_ends`.
   const int64_t max_version = names.contains("levels") ? kFirstCheckedSchemaVersion : kSchemaVersion;

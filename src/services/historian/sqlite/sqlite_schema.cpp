@@ -14,6 +14,8 @@
 //   damaged_keys, damage_reports       The records that await repair, and where the next start must repair.
 //   unverified_rows                    The keys of the records and levels that have had no checksum.
 //   heartbeat, lacking_sites           The time of the last commit, and what the historian still lacks.
+//   sites_with_open_gaps               Those with a gap that an unread replica or a peer may fill.
+//   peer_restores                      The last restore of each peer's store that the copy of levels follows.
 //
 // PostgreSQL stores names and authors as `bytea`, so that no byte in a log can fail a commit.
 #include "services/historian/sqlite/sqlite_schema.h"
@@ -27,6 +29,7 @@
 #include "services/historian/store/version5_migration.h"
 #include "services/historian/store/version6_migration.h"
 #include "services/historian/store/version7_migration.h"
+#include "services/historian/store/version8_migration.h"
 
 namespace stormmesh::sqlite {
 namespace {
@@ -223,7 +226,8 @@ void migrate_schema(Connection& connection, int64_t last_version) {
                                             {6, kVersion6Migration},
                                             {6, kVersion6RecordMigration},
                                             {7, kVersion7Migration},
-                                            {7, kVersion7RecordMigration}}) {
+                                            {7, kVersion7RecordMigration},
+                                            {8, kVersion8Migration}}) {
     if (version < target_version && target_version <= last_version) {
       // ALTER TABLE would otherwise fail on a user's view that selects from a dropped one.
       connection.execute(fmt::format("PRAGMA writable_schema = ON; {}; PRAGMA writable_schema = OFF", sql));

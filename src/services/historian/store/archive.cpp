@@ -121,7 +121,7 @@ Archive::Archive(const StoreLocation& location, const Catalogue& catalogue, cons
       retired_sites.push_back(site);
     }
   }
-  catch_up_.start(options.boot_ms, lacking_sites, std::move(retired_sites));
+  catch_up_.start(options, lacking_sites, std::move(retired_sites));
   for (const RepairedSite& repaired : repaired_sites_) {
     if (SiteState& site = edit_site(repaired.site); repaired.has_changed) {
       site.log.get_meters().invalidate_volumes(repaired.first_record);

@@ -16,7 +16,7 @@
 namespace stormmesh {
 
 // Both stores have the tables of this version. sqlite_schema.cpp describes them.
-inline constexpr int kSchemaVersion = 7;
+inline constexpr int kSchemaVersion = 8;
 // The first in which every table has checksums, and SQLite's commits have a marker.
 inline constexpr int kFirstCheckedSchemaVersion = 6;
 

@@ -1,0 +1,14 @@
+// The migration of the historian's tables to version 8, in SQL that both stores accept.
+#pragma once
+
+namespace stormmesh {
+
+// Each new table needs an entry in store_tables.cpp.
+inline constexpr const char* kVersion8Migration = R"sql(
+ALTER TABLE heartbeat ADD COLUMN restore_id BIGINT NOT NULL DEFAULT 0;
+ALTER TABLE heartbeat ADD COLUMN awaited_peer_bits INTEGER NOT NULL DEFAULT 0;
+CREATE TABLE peer_restores(historian_index INTEGER PRIMARY KEY, restore_id BIGINT NOT NULL);
+CREATE TABLE sites_with_open_gaps(site_id INTEGER PRIMARY KEY);
+)sql";
+
+}  // namespace stormmesh
