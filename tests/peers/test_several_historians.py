@@ -89,6 +89,33 @@ def test_a_second_historian_joins_and_carries_on_when_the_first_is_destroyed(
     pilot.send_order("release", "G_R2")
 
 
+def test_apply_keeps_a_historian_from_which_the_other_has_yet_to_refill(pilot: Pilot) -> None:  # noqa: F811
+    add_historian(pilot.path / "field.toml")
+    pilot.commission()
+    start_historian(pilot, "historian-2")
+    pilot.start_everything()
+    wait_until(lambda: query_store(pilot, "historian", RECORDS + " WHERE NOT is_provisional"))
+    for stem in ("historian-2", "historian"):
+        pilot.kill_program(stem)
+    for path in pilot.deployment.glob("historian.sqlite*"):
+        path.unlink()
+    replace_text(pilot.deployment / "field.toml", r"^\[historian_2\]\naddress.*\n", "")
+
+    def assert_refusal(*options: str) -> None:
+        result = run_program("apply", pilot.deployment, pilot.scenario, *options)
+        assert result.returncode == 1 and "may lack history that only historian_2" in result.stderr, result
+        assert (pilot.deployment / "historian-2.toml").exists()
+
+    assert_refusal("--offline")
+    start_historian(pilot, "historian")
+    wait_until(lambda: query_store(pilot, "historian", "SELECT alarm FROM store_alarms")
+               >= {("historian_down",)})
+    assert_refusal("--wait-s", "10")
+    start_historian(pilot, "historian-2")
+    wait_until_caught_up(pilot, "historian")
+    assert "historian_2: removed" in pilot.apply_scenario()
+
+
 def test_orders_pass_a_paused_historian_which_then_shows_them(pilot: Pilot) -> None:  # noqa: F811
     add_historian(pilot.path / "field.toml")
     pilot.commission()

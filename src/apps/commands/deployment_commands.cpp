@@ -99,6 +99,8 @@ void add_deployment_commands(CLI::App& app) {
   apply.add_flag("--dry-run", arguments->apply.is_dry_run, "Only show the changes");
   apply.add_flag("--offline", arguments->rollout.is_offline,
                  "Every program is stopped: only rewrite the files");
+  apply.add_flag("--abandon-history", arguments->apply.abandons_history,
+                 "Remove a historian even if it may have history that the others lack");
   apply
       .add_option("--reinstate", arguments->apply.reinstated_sites,
                   "A revoked site that gets a new controller and new keys")

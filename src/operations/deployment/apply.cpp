@@ -12,6 +12,7 @@
 #include "operations/deployment/store_selector.h"
 #include "operations/deployment/upload_routes.h"
 #include "platform/support/input_error.h"
+#include "services/historian/historian_reader.h"
 #include "services/historian/ingest/moved_actuators.h"
 #include "services/historian/store/catalogue_table.h"
 
@@ -47,6 +48,9 @@ class ScenarioChange {
     print_warnings(describe_control_changes(keep_mapped_rain_gauges(city_, settings_), installed_, targets_));
     if (apply_.is_dry_run) {
       return {};
+    }
+    if (std::vector<std::string> problems = check_historian_removals(); !problems.empty()) {
+      return problems;
     }
     record_.version -= has_changes ? 0 : 1;
     for (const SiteIndex site : joining_sites_) {
@@ -399,6 +403,54 @@ class ScenarioChange {
         write_private_file(path, format_entries(config.list_entries()));
       }
     }
+  }
+
+  // P2: a historian is removed only once the others have its history.
+  std::vector<std::string> check_historian_removals() const {
+    std::vector<RolloutTask> kept_tasks;
+    std::vector<RolloutTask> removed_tasks;
+    for (const size_t index : editor_.deployment.list_historian_indices()) {
+      const HistorianConfig installed = editor_.deployment.load_historian(index);
+      (historians_.contains(index) ? kept_tasks : removed_tasks)
+          .push_back(make_rollout_task(get_historian_name(index),
+                                       editor_.deployment.get_historian_path(index), installed, installed));
+    }
+    if (apply_.abandons_history) {
+      return {};
+    }
+    for (const RolloutTask& removed_task : removed_tasks) {
+      if (std::vector<std::string> problems =
+              options_.is_offline
+                  ? check_stopped_historians(kept_tasks, removed_task)
+                  : wait_for_peer_copies(kept_tasks, removed_task, record_.calendar, options_);
+          !problems.empty()) {
+        return problems;
+      }
+    }
+    return {};
+  }
+
+  // Of a store on another machine nothing is known.
+  std::vector<std::string> check_stopped_historians(std::span<const RolloutTask> kept_tasks,
+                                                    const RolloutTask& removed_task) const {
+    const auto read_completeness = [&](const RolloutTask& task) -> std::optional<Completeness> {
+      const auto config = load_config<HistorianConfig>(task.path);
+      const StoreLocation location = config.make_settings(editor_.deployment.get_directory()).store;
+      const auto* path = std::get_if<std::filesystem::path>(&location);
+      return path != nullptr && !exists(*path) ? std::nullopt
+                                               : std::optional(HistorianReader(location).read_completeness());
+    };
+    std::vector<std::string> problems;
+    for (const RolloutTask& task : kept_tasks) {
+      const std::optional<Completeness> completeness = read_completeness(task);
+      if (completeness ? completeness->is_catching_up : read_completeness(removed_task).has_value()) {
+        problems.push_back(describe_uncopied_history(task.name, removed_task.name));
+      } else if (!completeness) {
+        print_warnings(std::vector{fmt::format(
+            "keep the store of {} until that of {} is known to be complete", removed_task.name, task.name)});
+      }
+    }
+    return problems;
   }
 
   // A removed historian need not answer. No other program has its keys any more.

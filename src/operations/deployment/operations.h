@@ -19,6 +19,7 @@ StoragePlan commission_deployment(const City& city, const std::filesystem::path&
 struct ApplyOptions {
   bool is_dry_run = false;
   std::vector<std::string> reinstated_sites;  // Revoked ones that get a new controller.
+  bool abandons_history = false;  // Removes a historian even if it may have the only copy of some history.
 };
 
 std::vector<std::string> apply_scenario(const std::filesystem::path& directory, const City& city,

@@ -392,6 +392,38 @@ std::vector<std::string> list_plc_defects(std::span<const RolloutTask> tasks,
   return problems;
 }
 
+std::vector<std::string> wait_for_peer_copies(std::span<const RolloutTask> kept_tasks,
+                                              const RolloutTask& removed_task, const Calendar& calendar,
+                                              const RolloutOptions& options) {
+  ManagementClient removed_client = make_client({&removed_task, 1}, calendar);
+  const bool is_running = poll_programs(removed_client, {&removed_task, 1}, kSurveyTimeoutUs,
+                                        [](const RolloutTask&, const ProgramStatus&) { return true; })
+                              .empty();
+  const unsigned bit = 1U << find_historian_index(removed_task.link.id).value();
+  // One that runs out of a peer's reach goes on storing what that peer may miss.
+  const auto has_copy = [&](const RolloutTask& /*task*/, const ProgramStatus& status) {
+    return status.readiness != Readiness::kStarting && (status.needed_peer_bits & bit) == 0 &&
+           !(is_running && (status.silent_peer_bits & bit) != 0);
+  };
+  ManagementClient client = make_client(kept_tasks, calendar);
+  std::vector<std::string> problems;
+  for (const RolloutTask* task :
+       poll_programs(client, kept_tasks, get_silence_timeout_us(options), has_copy)) {
+    problems.push_back(client.find_status(task->link.id) == nullptr
+                           ? describe_silence(*task)
+                           : describe_uncopied_history(task->name, removed_task.name));
+  }
+  return problems;
+}
+
+std::string describe_uncopied_history(const std::string& kept_name, const std::string& removed_name) {
+  return fmt::format(
+      "{0} may lack history that only {1} or its replicas have. Run {1}, with an empty disk if its own is "
+      "lost, "
+      "until {0} has caught up; --abandon-history gives that history up",
+      kept_name, removed_name);
+}
+
 bool wait_until_settled(const RolloutTask& task, const Calendar& calendar, const RolloutOptions& options) {
   ManagementClient client = make_client({&task, 1}, calendar);
   const auto is_settled = [](const RolloutTask& polled, const ProgramStatus& status) {

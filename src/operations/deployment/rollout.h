@@ -112,6 +112,14 @@ std::vector<std::string> list_plc_defects(std::span<const RolloutTask> tasks,
                                           const std::set<SiteIndex>& changed_sites, const Calendar& calendar,
                                           const RolloutOptions& options);
 
+std::string describe_uncopied_history(const std::string& kept_name, const std::string& removed_name);
+
+// Waits until the historians of `kept_tasks` have all the history of the one of `removed_task`. Returns a
+// line for each of which that is not certain.
+std::vector<std::string> wait_for_peer_copies(std::span<const RolloutTask> kept_tasks,
+                                              const RolloutTask& removed_task, const Calendar& calendar,
+                                              const RolloutOptions& options);
+
 // Returns whether the program runs the configuration of `task` and reaches Readiness::kSettled in time.
 bool wait_until_settled(const RolloutTask& task, const Calendar& calendar, const RolloutOptions& options);
 

@@ -81,6 +81,10 @@ class HistorianService {
         store_faults_.clear_fault();
         record_open_store();
       }
+      const PeerDependence dependence = server_.find_historian() != nullptr
+                                            ? server_.find_historian()->get_peer_dependence()
+                                            : PeerDependence{};
+      program_.set_peer_bits(dependence.needed_bits, dependence.silent_bits);
       program_.serve(*this, Duration::max(), get_readiness(),
                      std::bind_front(&HistorianService::handle_message, this));
     }
