@@ -116,13 +116,16 @@ def test_the_dashboard_shows_each_last_logged_permit(page, town_scenario, town_r
         assert permit.startswith(f"{expected_states[site]} logged ")
 
 
-def test_without_permits_the_report_says_what_gauges_would_gain(page, town_scenario, tmp_path):
+def test_without_permits_the_report_says_what_gauges_would_gain(page, town_scenario, town_run, tmp_path):
     scenario_path = shutil.copytree(town_scenario.parent, tmp_path / "city") / town_scenario.name
     scenario_path.write_text("control.rain_permits = false\n" + scenario_path.read_text())
     open_report(page, run_town(scenario_path, tmp_path / "run"), "--no-baselines")
     sites = {row[0] for row in page.read_table(".storage-sites") if "rain_permits is false" in row[-1]}
-    assert sites == read_permit_sites(town_scenario).keys()
-    assert f"with gauges, would let {len(sites)} more sites store" in page.read_text("#permits")
+    page_text = page.read_text("#permits")
+    page.open((town_run / "report.html").as_uri())
+    unsafe_sites = {row[0] for row in page.read_table(".storage-sites") if "no safe depth" in row[-1]}
+    assert sites - unsafe_sites == read_permit_sites(town_scenario).keys()
+    assert f"with gauges, would let {len(sites)} more sites store" in page_text
 
 
 def test_a_crash_leaves_an_unknown_permit_and_an_unverified_end(page, town_scenario, tmp_path):

@@ -8,10 +8,12 @@
 namespace stormmesh::audit {
 namespace {
 
+constexpr std::string_view kTankRow = "TANK,GATE,3,true";
+
 // A tank of 100 m2 behind a gate. Its backwater reaches an overflow weir, 1.5 m above its floor, through a
 // pipe.
-SiteGeometry measure_tank(bool is_drawn_backward, double hold_depth_m,
-                          std::string_view site_row = "TANK,GATE,3,true") {
+SiteGeometry measure_tank(bool is_drawn_backward, double hold_depth_m, std::string_view site_row = kTankRow,
+                          bool has_safe_depth = false) {
   const City city =
       parse_city({.model_inp = fmt::format(R"([OPTIONS]
 FLOW_UNITS CMS
@@ -45,7 +47,7 @@ CREST RECT_OPEN 1 3 0 0
                                            is_drawn_backward ? "RIVER RELIEF" : "RELIEF RIVER"),
                   .scenario_toml = "[network]\ntreatment = [\"PLANT\"]\n",
                   .sites_csv = fmt::format("node,actuators,max_depth_m,gateway\n{}\n", site_row)});
-  return NetworkGeometry(city).measure_site(city.sites.front(), hold_depth_m);
+  return NetworkGeometry(city).measure_site(city.sites.front(), hold_depth_m, has_safe_depth);
 }
 
 TEST(SiteGeometry, FindsAnUpstreamCrestHoweverThePipesAreDrawn) {
@@ -70,6 +72,11 @@ TEST(SiteGeometry, OnlyTheNodeOfAnOverflowHasItsCapacityAtTheRim) {
 TEST(SiteGeometry, CommissioningLowersTheFullDepthByAtMostHalf) {
   EXPECT_NEAR(measure_tank(false, 1.2).full_depth_m, 1.2, 1e-9);
   EXPECT_NEAR(measure_tank(false, 0).full_depth_m, 0.75, 1e-9);
+}
+
+TEST(SiteGeometry, ASafeDepthLeavesWaterToHoldOverTheSill) {
+  EXPECT_NEAR(measure_tank(false, 0.5, kTankRow, true).full_depth_m, 0.5, 1e-9);
+  EXPECT_NEAR(measure_tank(false, 0, kTankRow, true).full_depth_m, 0.2, 1e-9);
 }
 
 // Two gates in series, and 400 m of pipe with a fall of 4 m between them. `sections` are added to the model.

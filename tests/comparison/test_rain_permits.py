@@ -14,6 +14,8 @@ NO_PERMITS = "control.rain_permits = false\n"
 # In steps of 5 minutes. The cloudburst builds up in 25 minutes.
 SHOWER_MM_PER_H = [6] * 24
 CLOUDBURST_MM_PER_H = SHOWER_MM_PER_H + [12, 20, 28, 35, 50, 90, 90, 60, 30]
+# Its sites need permits, and its safe depths keep nearly all of its storage.
+STORING_TOWN = ("flat", 90003)
 
 
 @pytest.fixture(autouse=True)
@@ -51,7 +53,7 @@ def make_gauge_fault(kind: str, fraction: float) -> str:
 
 
 def test_permits_keep_the_saving_of_unrestricted_storage_in_ordinary_rain() -> None:
-    write_town(SHOWER_MM_PER_H)
+    write_town(SHOWER_MM_PER_H, *STORING_TOWN)
     passive_m3 = run_town(policy="passive")[0]
     all_m3, default_m3, limited_m3 = (passive_m3 - run_town(control)[0]
                                       for control in (ALL_STORAGE, "", NO_PERMITS))
@@ -61,7 +63,7 @@ def test_permits_keep_the_saving_of_unrestricted_storage_in_ordinary_rain() -> N
 
 
 def test_a_shower_with_a_heavy_spell_keeps_most_of_the_saving() -> None:
-    write_town([6] * 18 + [22] + [6] * 3)
+    write_town([6] * 18 + [22] + [6] * 3, *STORING_TOWN)
     passive_m3 = run_town(policy="passive")[0]
     # One run keeps from 44 to 76%.
     default_m3, all_m3 = ([passive_m3 - run_town(control, seed=seed)[0] for seed in range(90000, 90009)]
@@ -71,7 +73,7 @@ def test_a_shower_with_a_heavy_spell_keeps_most_of_the_saving() -> None:
 
 
 def test_a_coarse_bucket_keeps_the_saving_in_light_rain() -> None:
-    write_town([3] * 48)
+    write_town([3] * 48, *STORING_TOWN)
     passive_m3 = run_town(policy="passive")[0]
     assert passive_m3 - run_town("sensors.rain_tip_mm = 1.0\n")[0] > 0.9 * (passive_m3 - run_town()[0])
 
@@ -92,7 +94,7 @@ def test_without_a_working_gauge_no_site_that_needs_a_permit_stores(kind: str) -
 
 @pytest.mark.parametrize("kind", ["rain_gauge_dead", "rain_gauge_blocked"])
 def test_one_failed_gauge_keeps_the_saving(kind: str) -> None:
-    write_town(SHOWER_MM_PER_H)
+    write_town(SHOWER_MM_PER_H, *STORING_TOWN)
     passive_m3 = run_town(policy="passive")[0]
     assert passive_m3 - run_town(fault=make_gauge_fault(kind, 0.25))[0] > 0.95 * (passive_m3 - run_town()[0])
 
@@ -107,7 +109,7 @@ def test_a_revocation_outlasts_a_reboot() -> None:
 
 
 def test_a_power_dip_after_the_last_tip_does_not_pass_for_dry_weather() -> None:
-    write_town(SHOWER_MM_PER_H)
+    write_town(SHOWER_MM_PER_H, *STORING_TOWN)
     dip = make_outage("power_loss", 7300, 45)
     passive_m3 = run_town(policy="passive")[0]
     assert passive_m3 - run_town(fault=dip)[0] > 0.8 * (passive_m3 - run_town(ALL_STORAGE, dip)[0])

@@ -240,6 +240,7 @@ C2 Inlet Plant 100 0.013 0 0 0 0.4
 C1 CIRCULAR 1 0 0 0
 C2 CIRCULAR 1 0 0 0
 )",
+                  .scenario_toml = "control.design_storm_mm_per_h = 0\n",
                   .sites_csv = "node,actuators,max_depth_m,gateway\nInlet,,3,true\n"};
   for (int branch = 0; branch < kBranchCount; ++branch) {
     texts.model_inp += fmt::format(

@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 
 #include <bit>
+#include <map>
 
-#include "core/controller/control/reach_constants.h"
 #include "model/city/generator.h"
 #include "model/city/rain_gauge_sites.h"
 #include "model/commissioning/commissioning.h"
@@ -16,7 +16,7 @@ using testing::Contains;
 using testing::HasSubstr;
 
 City make_city(const std::string& control = "") {
-  CityTexts texts = generate_city({.site_count = 150, .seed = 3}).texts;
+  CityTexts texts = generate_city({.site_count = 150, .seed = 3, .family = "old-town"}).texts;
   texts.scenario_toml.insert(0, control);
   return parse_city(texts);
 }
@@ -25,10 +25,14 @@ size_t count_storing_sites(const Commissioning& commissioning) {
   return std::ranges::count_if(commissioning.sites, &SiteConfig::takes_grants);
 }
 
-TEST(RainPlan, KeepsEverySiteOfUnrestrictedStorageAndCoversEachWithSeveralGauges) {
+TEST(RainPlan, KeepsEverySiteWithASafeDepthAndCoversEachWithSeveralGauges) {
   const Commissioning commissioning = commission_city(make_city());
-  EXPECT_EQ(count_storing_sites(commissioning),
-            count_storing_sites(commission_city(make_city("control.design_storm_mm_per_h = 0\n"))));
+  const Commissioning unrestricted = commission_city(make_city("control.design_storm_mm_per_h = 0\n"));
+  for (size_t index = 0; const std::string& note : commissioning.notes) {
+    if (unrestricted.sites[commissioning.noted_sites[index++]].takes_grants()) {
+      EXPECT_THAT(note, HasSubstr("it has no safe depth"));
+    }
+  }
   RainZoneMask zones = 0;
   for (const SiteConfig& config : commissioning.sites) {
     zones |= config.rain.zone ? 1U << *config.rain.zone : 0;
@@ -46,17 +50,21 @@ TEST(RainPlan, KeepsEverySiteOfUnrestrictedStorageAndCoversEachWithSeveralGauges
   EXPECT_GT(permit_count, 10);
 }
 
-TEST(RainPlan, TheStorageThatFloodsMostIsRevokedFirstAndFilledLast) {
+TEST(RainPlan, TheStorageThatFloodsMostIsRevokedFirstAndHeldLowest) {
   const Commissioning commissioning = commission_city(make_city());
-  std::vector<SiteConfig> sites;
-  std::ranges::copy_if(commissioning.sites, std::back_inserter(sites),
-                       [](const SiteConfig& config) { return config.rain.needs_permit; });
-  const auto [safest, worst] =
-      std::ranges::minmax(sites, {}, [](const SiteConfig& config) { return config.rain.flood_ratio; });
-  EXPECT_EQ(safest.rain.flood_ratio, 0);
-  EXPECT_GT(worst.rain.flood_ratio, 0.2);
-  EXPECT_LT(worst.rain.revoking_level, safest.rain.revoking_level);
-  EXPECT_LT(ReachConstants(worst).target_factor, ReachConstants(safest).target_factor / 2);
+  const Commissioning unrestricted = commission_city(make_city("control.design_storm_mm_per_h = 0\n"));
+  std::map<float, float> min_depth_fractions;  // By revoking rain.
+  for (const SiteConfig& config : commissioning.sites) {
+    if (config.rain.is_revocable()) {
+      float& fraction =
+          min_depth_fractions.emplace(kRainLevelsMmPerH[config.rain.revoking_level], 1).first->second;
+      fraction =
+          std::min(fraction, config.reach.full_depth_m / unrestricted.sites[config.site].reach.full_depth_m);
+    }
+  }
+  ASSERT_GT(min_depth_fractions.size(), 1);
+  EXPECT_EQ(min_depth_fractions.begin()->first, 15);
+  EXPECT_LT(min_depth_fractions.begin()->second, min_depth_fractions.rbegin()->second / 2);
 }
 
 TEST(RainPlan, WithoutGaugesOrPermitsOnlyTheSitesThatPassTheDesignStormStore) {

@@ -158,15 +158,21 @@ def test_steady_heavy_rain_floods_no_street(tmp_path: Path, control: dict[str, b
                               control=control) == {}
 
 
-def test_a_tank_that_fills_through_its_gate_adds_no_river_spill(tmp_path: Path) -> None:
-    assert find_failed_checks(tmp_path, "hill-town/60/70022/patch") == {}
+@pytest.mark.parametrize("control", [DEFAULTS, ALL_STORAGE])
+@pytest.mark.parametrize("name", ["hill-town/60/70022/patch", "hill-town/60/911002/cloudburst",
+                                  "hill-town/20/770196/patch"])
+def test_a_tank_that_fills_through_its_gate_adds_no_river_spill(tmp_path: Path, name: str,
+                                                                control: dict[str, float]) -> None:
+    assert find_failed_checks(tmp_path, name, control=control) == {}
 
 
+# Harm depends on the phase of a pump's cycle, and so comes and goes with the timing of the radio.
+@pytest.mark.parametrize("control", [DEFAULTS, NO_PERMITS])
 @pytest.mark.parametrize("seed", [8301, 8334])
-def test_a_regulator_that_pump_runs_fill_adds_no_river_spill(tmp_path: Path, seed: int) -> None:
-    """A mesh at rest leaves the runs of the pumps as they are; see test_known_harm_of_pump_cycles."""
-    control = NO_PERMITS | {"rest_delay_s": 0}
-    assert find_failed_checks(tmp_path, f"standard/30/{seed}/small", control=control) == {}
+def test_a_regulator_that_pump_runs_fill_adds_no_river_spill(tmp_path: Path, seed: int,
+                                                             control: dict[str, bool]) -> None:
+    assert [find_failed_checks(tmp_path, f"standard/30/{seed}/small", control=control, seed_offset=offset)
+            for offset in range(4)] == [{}] * 4
 
 
 def test_a_storm_above_the_design_storm_floods_no_street(tmp_path: Path) -> None:
@@ -177,16 +183,12 @@ def test_a_storm_above_the_design_storm_floods_no_street(tmp_path: Path) -> None
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="docs/known-issues.md")
 @pytest.mark.parametrize("name, changes, bounds", [
     ("offline-tanks/60/60020/extreme", {}, {"flooding": 20}),
-    ("standard/60/90000/extreme", {"rain_mm_per_h": SUDDEN_STORM_MM_PER_H, "control": DEFAULTS},
-     {"flooding": 400}),
     ("mixed/60/91022/heavy",
      {"fault": POWER_LOSS | {"start_s": 9 * 3600, "duration_s": 3600}, "control": DEFAULTS},
      {"dry-overflow": 2300}),
     ("flat/60/63001/heavy", {"fault": POWER_LOSS | {"start_s": 9 * 3600, "duration_s": 3600}},
      {"dry-overflow": 600}),
-    ("mixed/60/61340/cells", {}, {"dry-overflow": 80}),
-    ("hill-town/60/911002/cloudburst", {"control": DEFAULTS}, {"river-spill": 320}),
-    ("old-town/120/880040/cells", {"control": DEFAULTS, "radio": {"burst_s": 30.0}}, {"storage": 8000})])
+    ("mixed/60/61340/cells", {}, {"dry-overflow": 80})])
 def test_known_harm(tmp_path, name, changes, bounds):
     values = find_failed_checks(tmp_path, name, **changes)
     assert all(check in bounds and value <= bounds[check] for check, value in values.items()), values
@@ -194,17 +196,10 @@ def test_known_harm(tmp_path, name, changes, bounds):
         pytest.fail(str(values))
 
 
-# One run's flooding scatters from 11 to 19 m3. The mean of 32 has a standard error of 0.2 m3.
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="docs/known-issues.md")
-def test_known_harm_of_a_step_without_permits(tmp_path: Path) -> None:
-    runs = [find_failed_checks(tmp_path, "old-town/60/940016/extreme", rain_mm_per_h=SUDDEN_STORM_MM_PER_H,
-                               control=NO_PERMITS, seed_offset=offset) for offset in range(32)]
-    assert all(run.keys() <= {"flooding", "float-trips"} and run.get("float-trips", 0) <= 3 for run in runs)
-    assert max(run.get("flooding", 0) for run in runs) <= 20, runs
-    assert sum(run.get("flooding", 0) for run in runs) <= 15.5 * len(runs), runs
-    assert sum(run.get("float-trips", 0) for run in runs) <= 36, runs  # 22, with a deviation of 5.
-    if any(runs):
-        pytest.fail(str(runs))
+@pytest.mark.parametrize("control", [DEFAULTS, NO_PERMITS])
+def test_a_step_neither_floods_nor_trips_a_float(tmp_path: Path, control: dict[str, bool]) -> None:
+    assert [find_failed_checks(tmp_path, "old-town/60/940016/extreme", rain_mm_per_h=SUDDEN_STORM_MM_PER_H,
+                               control=control, seed_offset=offset) for offset in range(8)] == [{}] * 8
 
 
 # A third of the radio seeds flood 3 to 12 m3, where a nearly shut gate meets the surge.
@@ -219,6 +214,11 @@ def test_known_harm_of_a_delayed_step_without_permits(tmp_path: Path) -> None:
         pytest.fail(str(runs))
 
 
+def test_a_city_drains_under_bursts_of_radio_loss(tmp_path: Path) -> None:
+    assert find_failed_checks(tmp_path, "old-town/120/880040/cells", control=DEFAULTS,
+                              radio={"burst_s": 30.0}) == {}
+
+
 def test_a_radio_failure_near_the_peak_adds_no_river_spill(tmp_path: Path) -> None:
     fault = RADIO_FAILURE | {"start_s": -405}
     assert find_failed_checks(tmp_path, "old-town/60/1065/cloudburst", fault) == {}
@@ -226,16 +226,3 @@ def test_a_radio_failure_near_the_peak_adds_no_river_spill(tmp_path: Path) -> No
 
 def test_a_gate_whose_reach_one_pump_fills_trips_no_float(tmp_path: Path) -> None:
     assert find_failed_checks(tmp_path, "hill-town/50/661001/cells", control=DEFAULTS) == {}
-
-
-# Each depends on the phase of a pump's cycle, and so comes and goes with the timing of the radio.
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="docs/known-issues.md")
-def test_known_harm_of_pump_cycles(tmp_path: Path) -> None:
-    """It counts as fixed only once neither town has it."""
-    harms = {}
-    for seed, bounds in [(8301, {"dry-overflow": 60, "river-spill": 100, "storage": 1000}),
-                         (8334, {"dry-overflow": 60})]:
-        harms[seed] = find_failed_checks(tmp_path, f"standard/30/{seed}/small", control=DEFAULTS)
-        assert all(check in bounds and value <= bounds[check] for check, value in harms[seed].items()), harms
-    if any(harms.values()):
-        pytest.fail(str(harms))

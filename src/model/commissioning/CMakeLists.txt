@@ -1,1 +1,1 @@
-add_layer(commissioning stormmesh_plant)
+add_layer(commissioning stormmesh_plant stormmesh_controller)

@@ -143,7 +143,7 @@ std::string describe_control(const City& city) {
   const Commissioning commissioning = commission_city(city, SiteMode::kMesh, get_default_thread_count());
   const StoragePlan plan = make_storage_plan(city, commissioning);
   return format_section("Sites that store water", summarise_storage(plan)) +
-         format_section("Rain permits", describe_permits(plan)) +
+         format_section("Depths and rain permits", describe_permits(plan)) +
          format_section("Actuators without control", commissioning.notes);
 }
 

@@ -17,9 +17,12 @@ class RainPlan {
   // Whether a gauge's level can reach the site along the control tree.
   bool is_covered(SiteIndex site) const { return covering_zones_[site] != 0; }
 
-  // Requires the neighbours and each RainConfig::needs_permit. `flood_rains_mm_per_h` is by site; see
-  // assign_flood_flows().
-  void configure_sites(std::span<const double> flood_rains_mm_per_h, Commissioning& commissioning) const;
+  // Requires each RainConfig::needs_permit. `flood_rains_mm_per_h` is by site; see assign_flood_flows().
+  void assign_revoking_levels(std::span<const double> flood_rains_mm_per_h,
+                              std::span<SiteConfig> sites) const;
+
+  // Requires the neighbours and each RainConfig::revoking_level.
+  void configure_sites(Commissioning& commissioning) const;
 
  private:
   std::vector<SiteIndex> select_gauges(const City& city, const Commissioning& commissioning);

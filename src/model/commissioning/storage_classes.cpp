@@ -43,15 +43,19 @@ SiteStorage classify_site(const City& city, const Commissioning& commissioning, 
   const float design_mm_per_h = read_control_tuning(city.scenario).design_storm_mm_per_h;
   if (config.takes_grants()) {
     storage.storage_class = config.rain.needs_permit ? StorageClass::kUnderPermit : StorageClass::kAlways;
+    storage.volume_m3 = config.reach.volumes_m3.interpolate(config.reach.full_depth_m);
     storage.revoking_mm_per_h = kRainLevelsMmPerH[config.rain.revoking_level];
     notes.insert(
         notes.begin(),
         config.rain.needs_permit
-            ? fmt::format("Stored water would add flooding at '{}' in a storm of up to {:g} mm/h.",
-                          city.model.nodes[harmed_node].name, design_mm_per_h)
+            ? fmt::format(
+                  "At its greatest depth it would add flooding at '{}' in a storm of up to {:g} mm/h.",
+                  city.model.nodes[harmed_node].name, design_mm_per_h)
         : design_mm_per_h > 0
             ? fmt::format("Stored water adds no flooding in a storm of up to {:g} mm/h.", design_mm_per_h)
             : "design_storm_mm_per_h is 0, so its storage is untried.");
+    notes.insert(notes.begin() + 1, fmt::format("It stores {:.0f} m3, to a depth of {:.2f} m.",
+                                                storage.volume_m3, config.reach.full_depth_m));
     if (config.mode == SiteMode::kShadow) {
       notes.emplace_back("In shadow mode it only logs what it would do.");
     }
@@ -59,7 +63,7 @@ SiteStorage classify_site(const City& city, const Commissioning& commissioning, 
     notes.emplace_back("Its actuators only divert water.");
   }
   storage.lacks_permit = !config.takes_grants() && harmed_node != kNoIndex;
-  if (config.takes_grants() || storage.lacks_permit) {
+  if (storage.lacks_permit) {
     storage.volume_m3 = commissioning.tried_volumes_m3[config.site];
   }
   storage.reason = fmt::to_string(fmt::join(notes, " "));
@@ -70,7 +74,7 @@ std::vector<std::string> list_gauge_gains(const StoragePlan& plan, bool uses_rai
   std::vector<std::string> gains;
   if (const StorageTotal total = sum_unpermitted(plan); total.site_count > 0) {
     gains.push_back(fmt::format(
-        "{} would let {} more sites store {:.0f} m3",
+        "{} would let {} more sites store up to {:.0f} m3, less what their safe depths exclude",
         uses_rain_permits ? "a rain gauge in each of their networks" : "rain_permits = true, with gauges,",
         total.site_count, total.volume_m3));
   }
@@ -140,6 +144,8 @@ std::vector<std::string> describe_permits(const StoragePlan& plan) {
       lines.push_back(fmt::format("'{}' needs {} permit, and hands over from {:g} mm/h at {}. {}", site.site,
                                   site.storage_class == StorageClass::kUnderPermit ? "a" : "no",
                                   site.revoking_mm_per_h, fmt::join(site.gauges, ", "), site.reason));
+    } else if (site.storage_class == StorageClass::kAlways) {
+      lines.push_back(fmt::format("'{}' needs no permit. {}", site.site, site.reason));
     }
   }
   return lines;

@@ -16,7 +16,7 @@ struct SiteStorage {
   std::string site;
   StorageClass storage_class = StorageClass::kNever;
   std::string reason;               // One or more sentences.
-  double volume_m3 = 0;             // What it can hold, or could under a permit.
+  double volume_m3 = 0;             // What it holds, or at most could under a permit.
   bool lacks_permit = false;        // With kNever: it would store under one.
   double revoking_mm_per_h = 0;     // 0 if no rain stops it.
   std::vector<std::string> gauges;  // The sites of the gauges that cover it.
@@ -33,7 +33,7 @@ StoragePlan make_storage_plan(const City& city, const Commissioning& commissioni
 // A line for each class, and then `plan.gauge_gains`.
 std::vector<std::string> summarise_storage(const StoragePlan& plan);
 
-// A line for each site that rain can stop: why, from which intensity, and at which gauges.
+// A line for each site that stores water: how much, and which rain at which gauges stops it.
 std::vector<std::string> describe_permits(const StoragePlan& plan);
 
 }  // namespace stormmesh

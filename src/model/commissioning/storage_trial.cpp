@@ -37,44 +37,14 @@ SiteList select_suspects(const DrainageTree& tree, const SiteList& storing_sites
   return suspects;
 }
 
-// A node's added flooding is shared by volume among the storage upstream of it, whose water it gets, and the
-// next storage downstream, whose backwater it gets.
-std::vector<float> compute_flood_ratios(const City& city, const DrainageTree& tree,
-                                        std::span<const SiteConfig> sites,
-                                        std::span<const SiteList> upstream_sites,
-                                        std::span<const double> added_floods_m3) {
-  std::vector<float> ratios(sites.size());
-  std::vector<const SiteConfig*> next_storage(added_floods_m3.size());  // By node, at or downstream of it.
-  for (const uint32_t node : tree.get_root_first_order()) {
-    const SiteIndex site = city.site_by_node[node];
-    const uint32_t next = tree.get_next_node(node);
-    const bool is_storing = site != kNoSite && sites[site].takes_grants();
-    next_storage[node] = is_storing ? &sites[site] : next == kNoIndex ? nullptr : next_storage[next];
-    if (added_floods_m3[node] == 0) {
-      continue;
-    }
-    SiteList causes = upstream_sites[node];
-    if (!is_storing && next_storage[node] != nullptr) {
-      causes.push_back(next_storage[node]);
-    }
-    double volume_m3 = 0;
-    for (const SiteConfig* config : causes) {
-      volume_m3 += config->reach.volumes_m3.interpolate(config->reach.full_depth_m);
-    }
-    for (const SiteConfig* config : causes) {
-      ratios[config->site] = std::min(1.0, ratios[config->site] + added_floods_m3[node] / volume_m3);
-    }
-  }
-  return ratios;
-}
-
 }  // namespace
 
-StorageTrial run_storage_trial(const City& city, const DrainageTree& tree, std::span<const SiteConfig> sites,
-                               double design_storm_mm_per_h, WorkerPool& pool) {
-  StorageTrial trial{std::vector(sites.size(), kNoIndex), std::vector<float>(sites.size())};
+std::vector<uint32_t> run_storage_trial(const City& city, const DrainageTree& tree,
+                                        std::span<const SiteConfig> sites, double design_storm_mm_per_h,
+                                        WorkerPool& pool) {
+  std::vector nodes_by_site(sites.size(), kNoIndex);
   if (design_storm_mm_per_h == 0 || std::ranges::none_of(sites, &SiteConfig::takes_grants)) {
-    return trial;
+    return nodes_by_site;
   }
   SiteList storing_sites;
   for (const SiteConfig& config : sites) {
@@ -83,7 +53,7 @@ StorageTrial run_storage_trial(const City& city, const DrainageTree& tree, std::
     }
   }
   const DesignStorms storms(city, design_storm_mm_per_h, pool);
-  for (bool is_first_round = true; !storing_sites.empty(); is_first_round = false) {
+  while (!storing_sites.empty()) {
     std::vector<StoringSite> full_sites;
     for (const SiteConfig* config : storing_sites) {
       full_sites.push_back({config, config->reach.full_depth_m});
@@ -94,19 +64,15 @@ StorageTrial run_storage_trial(const City& city, const DrainageTree& tree, std::
     if (harmed_nodes.empty()) {
       break;
     }
-    if (is_first_round) {
-      trial.flood_ratios =
-          compute_flood_ratios(city, tree, sites, upstream_sites, storms.measure_added_flooding_m3(storage));
-    }
     for (const uint32_t node : harmed_nodes) {
       for (const SiteConfig* config : select_suspects(tree, storing_sites, upstream_sites, node)) {
-        trial.harmed_nodes[config->site] = node;
+        nodes_by_site[config->site] = node;
       }
     }
     std::erase_if(storing_sites,
-                  [&](const SiteConfig* config) { return trial.harmed_nodes[config->site] != kNoIndex; });
+                  [&](const SiteConfig* config) { return nodes_by_site[config->site] != kNoIndex; });
   }
-  return trial;
+  return nodes_by_site;
 }
 
 }  // namespace stormmesh

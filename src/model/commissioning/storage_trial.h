@@ -11,14 +11,10 @@
 
 namespace stormmesh {
 
-// Both by site.
-struct StorageTrial {
-  std::vector<uint32_t> harmed_nodes;  // A node that floods more if the site is full, or else kNoIndex.
-  std::vector<float> flood_ratios;     // See RainConfig::flood_ratio.
-};
-
-// A `design_storm_mm_per_h` of 0 finds no harm.
-StorageTrial run_storage_trial(const City& city, const DrainageTree& tree, std::span<const SiteConfig> sites,
-                               double design_storm_mm_per_h, WorkerPool& pool);
+// By site: a node that floods more if the site is full, or else kNoIndex. A `design_storm_mm_per_h` of 0
+// finds no harm.
+std::vector<uint32_t> run_storage_trial(const City& city, const DrainageTree& tree,
+                                        std::span<const SiteConfig> sites, double design_storm_mm_per_h,
+                                        WorkerPool& pool);
 
 }  // namespace stormmesh

@@ -76,7 +76,6 @@ std::string find_config_error(const ControllerConfig& config) {
        kAllRainZones},
       {"site.rain.urgent_level", static_cast<double>(rain.urgent_level),
        rain.zone || rain.is_revocable() ? 1.0 : 0, kMaxRainLevel},
-      {"site.rain.flood_ratio", rain.flood_ratio, 0, 1},
       {"the number of neighbours with reports_rain",
        static_cast<double>(std::ranges::count_if(config.neighbours, &NeighbourConfig::reports_rain)), 0,
        kMaxRainBranches},
