@@ -181,6 +181,27 @@ TEST_F(DashboardTest, AFrequentViewerDoesNotWaitForAReadThatOutlastsTheSnapshot)
   EXPECT_TRUE(has_overtaken_read);
 }
 
+TEST_F(DashboardTest, AViewerDoesNotWaitForAFrozenReadBeyondItsTimeout) {
+  std::atomic<bool> is_frozen = false;
+  source.observe_store_access = [&] {
+    static std::once_flag once;
+    std::call_once(once, [&] {
+      is_frozen = true;
+      is_frozen.notify_all();
+      is_frozen.wait(true);
+    });
+  };
+  Dashboard dashboard(std::make_unique<TestSource>(source));
+  HttpRequest request{.method = "GET", .target = "/api/state"};
+  const std::jthread first_viewer([&dashboard, request] { dashboard.handle_request(request); });
+  is_frozen.wait(false);
+  request.arrival_time -= std::chrono::minutes(1);
+  EXPECT_THAT([&] { dashboard.handle_request(request); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("the store has not answered")));
+  is_frozen = false;
+  is_frozen.notify_all();
+}
+
 TEST_F(DashboardTest, AnOrderDoesNotWaitForTheStore) {
   source.observe_store_access = [] { ADD_FAILURE() << "a frozen server would block this order"; };
   Dashboard dashboard(std::make_unique<TestSource>(source));

@@ -2,7 +2,9 @@
 
 import contextlib
 import os
+import select
 import signal
+import socket
 import subprocess
 import tempfile
 from pathlib import Path
@@ -121,3 +123,26 @@ def test_watch_leaves_a_frozen_server_for_the_store_of_the_other_historian(pilot
             state = wait_until(lambda: (state := watcher.read_state()) != frozen_state and state)
             # A read that waits for the frozen server ends in the phase `waiting`, with its timeout.
             assert "waiting" not in (frozen_state["phase"], state["phase"]), (frozen_state["problem"], state)
+
+
+def test_viewers_of_a_frozen_server_delay_no_request_that_needs_no_store(pilot):
+    with contextlib.ExitStack() as stack:
+        server = PostgresServer(stack, "initdb", "-U", "postgres", "--encoding", "UTF8")
+        replace_text(pilot.path / "field.toml", "historian.sqlite",
+                     f"postgresql:///postgres?user=postgres&host={server.host}")
+        pilot.commission()
+        pilot.start_program("historian")
+        watcher = stack.enter_context(start_watcher(pilot.deployment))
+        wait_until(lambda: watcher.read_state()["phase"] != "waiting")
+
+        def open_viewer():
+            viewer = stack.enter_context(socket.create_connection(("127.0.0.1", watcher.port)))
+            viewer.sendall(b"GET /api/state HTTP/1.1\r\nHost: localhost\r\n\r\n")
+            return viewer
+
+        with server.freeze():
+            # Once the last snapshot has expired.
+            wait_until(lambda: not select.select([open_viewer()], [], [], 1)[0])
+            viewers = [open_viewer() for _ in range(40)]
+            assert {watcher.send_request(path)[0] for path in ("/api/clock", "/api/session", "/")} == {200}
+            assert select.select(viewers, [], [], 0)[0] == []

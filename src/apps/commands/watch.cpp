@@ -95,7 +95,9 @@ void serve_dashboard(const WatchArguments& arguments, auto& dashboard) {
     const std::optional<HttpResponse> refusal = guard.find_refusal(request);
     return refusal ? *refusal : access.handle_request(request);
   };
-  serve_http(arguments.listener, handle_request, [&](uint16_t port) {
+  HttpListener listener = arguments.listener;
+  listener.reads_store = Dashboard::reads_store;
+  serve_http(listener, handle_request, [&](uint16_t port) {
     const std::string& address = arguments.listener.address;
     fmt::print("Dashboard: {}://{}:{}/\n", arguments.listener.is_tls() ? "https" : "http",
                address.find(':') != std::string::npos ? "[" + address + "]" : address, port);

@@ -22,6 +22,10 @@ constexpr int kRefreshLeadFactor = 3;
 // By then a historian has the release, or knows that it is cut off from the site.
 constexpr std::chrono::minutes kSentReleaseLifetime{15};
 constexpr std::chrono::seconds kSiteHistoryLifetime{2};
+// For another request's read. Viewers of a frozen store would otherwise collect until no descriptor is left.
+constexpr std::chrono::seconds kStoreTimeout{30};
+constexpr std::string_view kStatePath = "/api/state";
+constexpr std::string_view kMetricsPath = "/metrics";
 constexpr std::string_view kEventsPath = "/api/events/";
 constexpr std::string_view kOrdersPath = "/api/orders";
 constexpr std::string_view kAlarmsPath = "/api/alarms";
@@ -31,7 +35,20 @@ std::shared_ptr<const std::string> share_text(std::string text) {
   return std::make_shared<const std::string>(std::move(text));
 }
 
+std::unique_lock<std::timed_mutex> lock_reader(std::timed_mutex& mutex, const HttpRequest& request) {
+  std::unique_lock lock(mutex, request.arrival_time + kStoreTimeout);
+  if (!lock) {
+    throw std::runtime_error(fmt::format("the store has not answered within {} s", kStoreTimeout.count()));
+  }
+  return lock;
+}
+
 }  // namespace
+
+bool Dashboard::reads_store(std::string_view target) {
+  return target.starts_with(kStatePath) || target.starts_with(kMetricsPath) ||
+         target.starts_with(kEventsPath);
+}
 
 Dashboard::Dashboard(std::unique_ptr<WatchSource> source)
     : source_(std::move(source)),
@@ -73,35 +90,37 @@ Dashboard::Page Dashboard::obtain_page() {
 HttpResponse Dashboard::handle_request(const HttpRequest& request, const Login& login) {
   const std::string_view path = request.get_path();
   if (request.method == "POST" && (path == kOrdersPath || path == kAlarmsPath)) {
-    return handle_post(path, request.body, login);
+    return handle_post(request, login);
   }
-  return request.method == "GET" ? handle_get(path, login) : make_text_response(405, "method not allowed");
+  return request.method == "GET" ? handle_get(request, login) : make_text_response(405, "method not allowed");
 }
 
-HttpResponse Dashboard::handle_get(std::string_view path, const Login& login) {
+HttpResponse Dashboard::handle_get(const HttpRequest& request, const Login& login) {
+  const std::string_view path = request.get_path();
   if (path == "/") {
     return {200, "text/html; charset=utf-8", obtain_page().html};
   }
-  if (path == "/api/state") {
-    return {200, kJsonType, obtain_snapshot(login).state_json};
+  if (path == kStatePath) {
+    return {200, kJsonType, obtain_snapshot(request, login).state_json};
   }
-  if (path == "/metrics") {
-    return {200, "text/plain; version=0.0.4; charset=utf-8", obtain_snapshot(login).metrics};
+  if (path == kMetricsPath) {
+    return {200, "text/plain; version=0.0.4; charset=utf-8", obtain_snapshot(request, login).metrics};
   }
   if (path.starts_with(kEventsPath)) {
-    return obtain_site_history(path.substr(kEventsPath.size()), login);
+    return obtain_site_history(request, login);
   }
   return make_text_response(404, "not found");
 }
 
 // An order never waits for a read of the store, whose server may be frozen while a historian takes orders.
-HttpResponse Dashboard::handle_post(std::string_view path, const std::string& body, const Login& login) {
+HttpResponse Dashboard::handle_post(const HttpRequest& request, const Login& login) {
   if (!source_->read_clock()) {
     return make_text_response(400, "refused: the run has ended");
   }
   try {
-    const PageJson receipt = path == kOrdersPath ? submit_order(body, login)
-                                                 : submit_alarm_actions(body, login, obtain_snapshot(login));
+    const PageJson receipt = request.get_path() == kOrdersPath
+                                 ? submit_order(request.body, login)
+                                 : submit_alarm_actions(request.body, login, obtain_snapshot(request, login));
     const std::lock_guard lock(snapshot_mutex_);
     change_times_[login.name] = Clock::now();
     return make_json_response(format_json(receipt));
@@ -112,11 +131,11 @@ HttpResponse Dashboard::handle_post(std::string_view path, const std::string& bo
   }
 }
 
-Dashboard::Snapshot Dashboard::obtain_snapshot(const Login& login) {
+Dashboard::Snapshot Dashboard::obtain_snapshot(const HttpRequest& request, const Login& login) {
   if (std::optional<Snapshot> snapshot = find_usable_snapshot(login)) {
     return *snapshot;
   }
-  const std::lock_guard lock(reader_mutex_);
+  const std::unique_lock lock = lock_reader(reader_mutex_, request);
   const std::optional<Snapshot> snapshot = find_usable_snapshot(login);
   return snapshot ? *snapshot : refresh_snapshot();
 }
@@ -171,14 +190,15 @@ void Dashboard::mark_sent_releases(LiveState& state) {
   }
 }
 
-HttpResponse Dashboard::obtain_site_history(std::string_view site_text, const Login& login) {
+HttpResponse Dashboard::obtain_site_history(const HttpRequest& request, const Login& login) {
+  const std::string_view site_text = request.get_path().substr(kEventsPath.size());
   SiteIndex site = kNoSite;
   const char* end = site_text.data() + site_text.size();
   if (std::from_chars(site_text.data(), end, site).ptr != end || site >= site_histories_.size()) {
     return make_text_response(404, "no such site index");
   }
-  const int64_t time_ms = obtain_snapshot(login).time_ms;
-  const std::lock_guard lock(histories_mutex_);
+  const int64_t time_ms = obtain_snapshot(request, login).time_ms;
+  const std::unique_lock lock = lock_reader(histories_mutex_, request);
   if (Clock::now() >= site_histories_[site].expiry) {
     PageJson history;
     history_reader_.read_snapshot([&](const HistorianReader& reader) {

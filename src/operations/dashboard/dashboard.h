@@ -21,6 +21,8 @@ class Dashboard {
 
   // Thread-safe. `login` is that of `request`; by default a viewer.
   HttpResponse handle_request(const HttpRequest& request, const Login& login = {});
+  // See HttpListener.
+  static bool reads_store(std::string_view target);
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -53,14 +55,14 @@ class Dashboard {
     Text json;
   };
 
-  HttpResponse handle_get(std::string_view path, const Login& login);
-  HttpResponse handle_post(std::string_view path, const std::string& body, const Login& login);
-  Snapshot obtain_snapshot(const Login& login);
+  HttpResponse handle_get(const HttpRequest& request, const Login& login);
+  HttpResponse handle_post(const HttpRequest& request, const Login& login);
+  Snapshot obtain_snapshot(const HttpRequest& request, const Login& login);
   std::optional<Snapshot> find_usable_snapshot(const Login& login);
   // With `reader_mutex_` held.
   Snapshot refresh_snapshot();
   Page obtain_page();
-  HttpResponse obtain_site_history(std::string_view site_text, const Login& login);
+  HttpResponse obtain_site_history(const HttpRequest& request, const Login& login);
   PageJson submit_order(const std::string& body, const Login& login);
   void mark_sent_releases(LiveState& state);
   PageJson submit_alarm_actions(const std::string& body, const Login& login, const Snapshot& snapshot) const;
@@ -74,9 +76,9 @@ class Dashboard {
   // By the name of a login: when its last order or alarm action was answered. It sees no earlier snapshot.
   std::map<std::string, Clock::time_point> change_times_;
   std::map<uint32_t, SentRelease> sent_releases_;  // By the id of the order that it ends.
-  std::mutex reader_mutex_;  // Guards the next one, and is locked before `snapshot_mutex_`.
+  std::timed_mutex reader_mutex_;  // Guards the next one, and is locked before `snapshot_mutex_`.
   LiveStateReader state_reader_;
-  std::mutex histories_mutex_;  // Guards the next two.
+  std::timed_mutex histories_mutex_;  // Guards the next two.
   StoreReader history_reader_;
   std::vector<SiteHistory> site_histories_;
   std::future<void> early_refresh_;  // Last, because its destructor waits for a thread that uses the others.

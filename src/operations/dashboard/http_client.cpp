@@ -37,6 +37,23 @@ void run_operation(asio::io_context& context, const auto& start_operation) {
   }
 }
 
+// Each address has its own timeout, since one for all would end at the first that is silent.
+void connect_to_first_server(asio::io_context& context, tcp_stream& stream,
+                             const asio::ip::tcp::resolver::results_type& endpoints) {
+  for (size_t remaining_count = endpoints.size(); const auto& entry : endpoints) {
+    try {
+      stream.close();
+      stream.expires_after(kConnectTimeout);
+      run_operation(context, [&](auto finish) { stream.async_connect(entry.endpoint(), finish); });
+      return;
+    } catch (const system_error&) {
+      if (--remaining_count == 0) {
+        throw;
+      }
+    }
+  }
+}
+
 HttpClient::Response exchange_messages(asio::io_context& context, auto& stream,
                                        const http::request<http::string_body>& request) {
   run_operation(context, [&](auto finish) { http::async_write(stream, request, finish); });
@@ -106,8 +123,7 @@ HttpClient::Response HttpClient::send_request(std::string_view path, const std::
   tcp_stream& stream = tls_stream.next_layer();
   try {
     const auto endpoints = asio::ip::tcp::resolver(context).resolve(host_, port_);
-    stream.expires_after(kConnectTimeout);
-    run_operation(context, [&](auto finish) { stream.async_connect(endpoints, finish); });
+    connect_to_first_server(context, stream, endpoints);
     if (is_tls_) {
       set_server_name(tls_stream.native_handle(), host_);
       run_operation(context,

@@ -17,6 +17,7 @@
 #include <list>
 #include <optional>
 
+#include "platform/drivers/descriptor_limit.h"
 #include "platform/drivers/diagnostics.h"
 #include "platform/support/input_error.h"
 
@@ -99,8 +100,10 @@ class TlsContextLoader {
 // viewer or a lockout.
 struct HandlerPools {
   const HttpHandler& handler;
+  const HttpListener& listener;
   // A few may wait for the store, while the others answer from a snapshot.
-  asio::thread_pool readers{16};
+  asio::thread_pool store_readers{16};
+  asio::thread_pool other_readers{4};
   std::list<std::future<void>> writers;  // Only the I/O thread changes the list.
 };
 
@@ -148,15 +151,16 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
   }
 
   void dispatch_request() {
-    auto respond = [self = shared_from_this()]() mutable {
-      const HttpResponse response = self->call_handler();
+    auto respond = [self = shared_from_this(), arrival_time = std::chrono::steady_clock::now()]() mutable {
+      const HttpResponse response = self->call_handler(arrival_time);
       const auto executor = self->stream_.get_executor();
       asio::post(executor, [self = std::move(self), response] {
         self->write_response(response, self->parser_->get().keep_alive());
       });
     };
     if (parser_->get().method() == http::verb::get) {
-      asio::post(pools_.readers, std::move(respond));
+      const bool reads_store = pools_.listener.reads_store(std::string(parser_->get().target()));
+      asio::post(reads_store ? pools_.store_readers : pools_.other_readers, std::move(respond));
       return;
     }
     pools_.writers.remove_if([](const std::future<void>& writer) {
@@ -169,7 +173,7 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
     }
   }
 
-  HttpResponse call_handler() {
+  HttpResponse call_handler(std::chrono::steady_clock::time_point arrival_time) {
     const auto& request = parser_->get();
     try {
       return pools_.handler({.method = std::string(request.method_string()),
@@ -184,7 +188,8 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
                              .real_ip = std::string(request["X-Real-IP"]),
                              .body = request.body(),
                              .peer_address = peer_address_,
-                             .is_tls = kIsTls});
+                             .is_tls = kIsTls,
+                             .arrival_time = arrival_time});
     } catch (const std::exception& error) {
       return make_text_response(500, error.what());
     }
@@ -272,12 +277,13 @@ void serve_http(const HttpListener& listener, const HttpHandler& handler,
   if (listener.is_tls()) {
     tls.emplace(listener);
   }
+  raise_descriptor_limit();  // Each waiting order takes two.
   asio::io_context context;
   tcp::acceptor acceptor = bind_acceptor(context, listener.address, listener.port);
   asio::steady_timer retry_timer(context);
   asio::signal_set signals(context, SIGINT, SIGTERM);
   signals.async_wait([&](error_code, int) { context.stop(); });
-  HandlerPools pools{handler};
+  HandlerPools pools{handler, listener};
   accept_connections(acceptor, retry_timer, pools, tls);
   handle_listening(acceptor.local_endpoint().port());
   context.run();

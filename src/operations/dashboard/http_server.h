@@ -2,6 +2,7 @@
 // slowly.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <filesystem>
 #include <functional>
@@ -26,6 +27,7 @@ struct HttpRequest {
   std::string body;
   std::string peer_address;
   bool is_tls = false;
+  std::chrono::steady_clock::time_point arrival_time = std::chrono::steady_clock::now();
 
   std::string_view get_path() const { return std::string_view(target).substr(0, target.find('?')); }
 };
@@ -52,6 +54,8 @@ struct HttpListener {
   // PEM files, which are read again when they change. Both are empty for plain HTTP.
   std::filesystem::path certificate_path;
   std::filesystem::path private_key_path;
+  // Whether a GET of this target may wait for the store. Those have threads of their own, and delay no other.
+  std::function<bool(std::string_view target)> reads_store = [](std::string_view) { return false; };
 
   bool is_tls() const { return !certificate_path.empty(); }
 };

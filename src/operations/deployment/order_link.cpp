@@ -57,6 +57,10 @@ std::unique_ptr<OrderLink> open_order_link(const LinkPeer& historian, double clo
   return std::make_unique<DeploymentOrderLink>(std::vector{historian}, clock_speed, link_calendar);
 }
 
+std::unique_ptr<OrderLink> open_order_link(std::vector<LinkPeer> historians, const Calendar& calendar) {
+  return std::make_unique<DeploymentOrderLink>(std::move(historians), calendar.clock_speed, calendar);
+}
+
 std::vector<LinkPeer> load_operator_links(const Deployment& deployment) {
   std::vector<LinkPeer> links;
   for (const size_t index : deployment.list_historian_indices()) {
@@ -68,9 +72,7 @@ std::vector<LinkPeer> load_operator_links(const Deployment& deployment) {
 
 std::unique_ptr<OrderLink> open_deployment_order_link(const std::filesystem::path& directory) {
   const Deployment deployment(directory);
-  const Calendar& calendar = deployment.get_record().calendar;
-  return std::make_unique<DeploymentOrderLink>(load_operator_links(deployment), calendar.clock_speed,
-                                               calendar);
+  return open_order_link(load_operator_links(deployment), deployment.get_record().calendar);
 }
 
 }  // namespace stormmesh

@@ -33,6 +33,9 @@ class OrderLink {
 std::unique_ptr<OrderLink> open_order_link(const LinkPeer& historian, double clock_speed,
                                            const Calendar& link_calendar);
 
+// To the result of load_operator_links.
+std::unique_ptr<OrderLink> open_order_link(std::vector<LinkPeer> historians, const Calendar& calendar);
+
 // One for each historian, with the keys of kOperatorId.
 std::vector<LinkPeer> load_operator_links(const Deployment& deployment);
 

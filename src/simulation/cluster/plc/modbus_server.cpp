@@ -2,22 +2,15 @@
 
 #include <poll.h>
 #include <sys/epoll.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 #include <array>
 #include <cerrno>
 
+#include "platform/drivers/descriptor_limit.h"
+
 namespace stormmesh::cluster {
 namespace {
-
-// A city needs a descriptor or two for each site, and the default soft limit is 1,024.
-void raise_descriptor_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
 
 FileDescriptor open_listener(const SocketAddress& address) {
   const std::string context = "cannot listen on TCP address " + format_address(address);
@@ -38,7 +31,7 @@ FileDescriptor open_listener(const SocketAddress& address) {
 ModbusServer::ModbusServer(std::span<const SocketAddress> addresses, ModbusHandler handler)
     : handler_(std::move(handler)),
       poller_(check_system_call(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")) {
-  raise_descriptor_limit();
+  raise_descriptor_limit();  // A city needs a descriptor or two for each site.
   for (const SocketAddress& address : addresses) {
     watch_descriptor(listeners_.emplace_back(open_listener(address)).get());
   }
