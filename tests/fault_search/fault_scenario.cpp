@@ -10,6 +10,7 @@
 #include <sstream>
 
 #include "fault_search/device_scenario.h"
+#include "fault_search/partition_mix.h"
 #include "fault_search/plc_program_mix.h"
 #include "fault_search/rain_gauge_mix.h"
 #include "model/city/generator.h"
@@ -460,6 +461,8 @@ CityTexts make_fault_scenario(uint64_t seed, FaultMix mix, const std::string& fa
     texts.scenario_toml += draw_islands(city, random);
   } else if (mix == FaultMix::kFailovers) {
     texts.scenario_toml += draw_failovers(city, random);
+  } else if (mix == FaultMix::kPartitions) {
+    texts.scenario_toml += draw_partitions(city, kLastFaultEndS - 600, random);
   } else if (mix == FaultMix::kRaces) {
     texts.scenario_toml += draw_races(city, random);
   } else if (mix == FaultMix::kOrders || mix == FaultMix::kOrdersWithIntactPlcs) {

@@ -26,6 +26,7 @@ enum class FaultMix : uint8_t {
   kSteadyRain,   // No fault, and rain that must revoke every permit for half an hour.
   kIslands,      // The inlet and relays are gone for hours, and other sites reboot as they return.
   kFailovers,    // Orders around long faults of historians, which overlap in half of the seeds.
+  kPartitions,   // Crews repeat and release while a historian is cut off, restarts and returns path by path.
 };
 
 // Every fault has ended 20 minutes before the run does, which leaves time for recovery.

@@ -152,8 +152,9 @@ SeedResult run_scenario(const City& city, FaultMix mix, const std::filesystem::p
 }
 
 // GroupChecker takes the place of the checkers that read one historian, and no loss is excused.
-SeedResult run_group_scenario(const City& city, uint64_t seed, const std::filesystem::path& directory) {
-  HistorianGroup group(city, directory, seed);
+SeedResult run_group_scenario(const City& city, uint64_t seed, FaultMix mix,
+                              const std::filesystem::path& directory) {
+  HistorianGroup group(city, directory, seed, mix == FaultMix::kPartitions);
   GroupChecker checker(city, group);
   RunOptions options{.output_directory = directory, .replaces_output = true, .historian_host = &group};
   options.observe_period = [&](int64_t time_ms) {
@@ -209,7 +210,7 @@ SeedResult run_seed(uint64_t seed, const SearchOptions& options) {
     }
     const City city = load_fault_scenario(texts);
     result = options.has_several_historians
-                 ? run_group_scenario(city, seed, directory / "run")
+                 ? run_group_scenario(city, seed, options.mix, directory / "run")
                  : run_scenario(city, options.mix, directory / "run", keeps_output);
     if (const std::vector<std::string> sites = options.has_showers
                                                    ? list_sites_left_at_rest(city, directory / "run")
@@ -348,6 +349,13 @@ int main(int argc, char** argv) {
         options.has_several_historians = true;
       },
       "--historians, with orders around long faults of those and of nothing else");
+  app.add_flag_callback(
+      "--partitions",
+      [&] {
+        options.mix = stormmesh::test::FaultMix::kPartitions;
+        options.has_several_historians = true;
+      },
+      "--historians, with interrupted and repeated orders in partitions that heal one path at a time");
   app.add_option("--jobs", options.job_count);
   app.add_option("--out", options.output_directory, "Keep each seed's scenario, results and traces here");
   app.add_option("--expect-failure", options.expected_failure,

@@ -20,6 +20,8 @@ constexpr int64_t kMaxConfirmationMs = 4 * kMinuteMs;
 // An idle gateway takes longer to notice a silent historian, and loses nothing by that.
 constexpr uint32_t kMinItemCount = 10;
 constexpr int64_t kMaxLatchDelayMs = 10 * kMinuteMs;
+// After the last fault and order: for catching up, and for the refusal of an override whose sender is lost.
+constexpr int64_t kSettlingMs = 20 * kMinuteMs;
 
 bool is_fault_of_historian(FaultKind kind) {
   return kind == FaultKind::kHistorianOutage || kind == FaultKind::kHistorianDiskLoss ||
@@ -38,6 +40,95 @@ GroupChecker::GroupChecker(const City& city, const HistorianGroup& group) : city
 void GroupChecker::record_period(const Plant& plant) {
   for (OrderModel& model : models_) {
     model.record_period(plant);
+  }
+  check_movement(plant);
+}
+
+// The models tie the registers to the orders, and this ties the actuators to the registers.
+void GroupChecker::check_movement(const Plant& plant) {
+  const Actuators& actuators = plant.get_actuators();
+  std::set<ActuatorId> ordered_actuators;
+  for (const OperatorEvent& event : city_.scenario.operator_events) {
+    ordered_actuators.insert(get_actuator(event));
+  }
+  for (const ActuatorId actuator : ordered_actuators) {
+    const uint32_t index = actuators.get_site_actuators(actuator.site)[actuator.index];
+    const ActuatorReading& reading = actuators.get_readings()[actuators.get_drives()[index].reading];
+    const ActuatorReading previous = std::exchange(readings_[actuator], reading);
+    const Link& link = city_.model.links[city_.sites[actuator.site].actuators[actuator.index].link];
+    if (reading.is_locked_out && previous.is_locked_out &&
+        (link.kind == LinkKind::kPump ? reading.position > previous.position
+                                      : reading.position != previous.position)) {
+      add_violation("moved under a lockout",
+                    fmt::format("{} at {} s", link.name, plant.get_time_ms() / 1000));
+    }
+    if (reading.orders.version != previous.orders.version) {
+      order_change_ms_ = plant.get_time_ms();
+    }
+  }
+}
+
+int64_t GroupChecker::find_quiescence_ms() const {
+  int64_t end_ms = 0;
+  for (const Fault& fault : city_.scenario.faults) {
+    end_ms = std::max(end_ms, convert_to_ms(fault.start_s + fault.duration_s));
+  }
+  for (const GroupOperators::Client& client : group_.get_operators().get_clients()) {
+    end_ms = std::max(end_ms, client.is_interrupted ? 0 : client.settled_ms.value_or(INT64_MAX / 2));
+  }
+  return end_ms + kSettlingMs;
+}
+
+// Once faults and orders have stopped, no PLC changes again and every store agrees with it.
+void GroupChecker::check_quiescence(int64_t now_ms, size_t index, const HistorianReader& reader) {
+  const int64_t quiescence_ms = find_quiescence_ms();
+  if (now_ms < quiescence_ms) {
+    return;
+  }
+  if (order_change_ms_ >= quiescence_ms) {
+    add_violation("a PLC changed without an order", fmt::format("at {} s", order_change_ms_ / 1000));
+  }
+  const auto report = [&](uint32_t id, std::string_view text) {
+    add_violation("a store disagrees with a PLC",
+                  fmt::format("at {} s historian {} has order {} {}", now_ms / 1000, index, id, text));
+  };
+  const CurrentOrders current = reader.read_current_orders(now_ms);
+  for (const ActiveOrderStatus& order : current.active_orders) {
+    if (order.ending_id != 0) {
+      report(order.id, fmt::format("as ended by order {}", order.ending_id));
+    } else if (order.action == OrderAction::kLockout && readings_.contains(get_actuator(order)) &&
+               !readings_.at(get_actuator(order)).orders.holds_lockout(order.id)) {
+      report(order.id, "in force");
+    }
+  }
+  for (const auto& [actuator, reading] : readings_) {
+    for (const uint32_t id : reading.orders.lockout_ids) {
+      if (id != 0 && std::ranges::count(current.active_orders, id, &ActiveOrderStatus::id) == 0) {
+        report(id, "not in force");
+      }
+    }
+  }
+  for (const StoredOrder& order : current.orders) {
+    if (order.state == OrderState::kPending) {
+      report(order.id, "pending");
+    }
+  }
+}
+
+void GroupChecker::check_answers() {
+  for (const GroupOperators::Client& client : group_.get_operators().get_clients()) {
+    const int64_t executed_ms = models_.front().get_order(client.order_id).executed_ms;
+    if (!client.finished_ms || executed_ms == INT64_MAX) {
+      continue;
+    }
+    const OrderAnswer& answer = client.exchange->get_answer().value();
+    if (answer.refusal.empty() && answer.state != OrderState::kAcknowledged &&
+        executed_ms > client.finished_ms) {
+      add_violation(
+          "executed after its answer",
+          fmt::format("order {} was {} at {} s, and executed at {} s", client.order_id,
+                      get_order_state_name(answer.state), *client.finished_ms / 1000, executed_ms / 1000));
+    }
   }
 }
 
@@ -69,6 +160,7 @@ void GroupChecker::read_stores(int64_t now_ms) {
     }
     const HistorianReader reader(group_.get_store_path(index));
     models_[index].check_stored_orders(now_ms, reader.read_orders());
+    check_quiescence(now_ms, index, reader);
     const SiteKeys keys = reader.get_database().get_records().read_key_sets(city_.sites.size());
     const std::vector last_keys = read_replicated_keys(reader.get_database(), keys.size());
     for (size_t site = 0; site < keys.size(); ++site) {
@@ -119,7 +211,8 @@ void GroupChecker::check_alarm(int64_t now_ms, size_t index, const HistorianRead
   const bool has_alarm = std::ranges::count(read_store_alarms(reader.get_database()),
                                             StoreAlarmKind::kHistorianDown, &StoreAlarm::kind) > 0;
   const bool has_silent_peer = std::ranges::any_of(group_.get_faults(), [&](const auto& entry) {
-    return entry.second.outage != OutageKind::kNoGateways && entry.second.get_start_ms() <= since_ms &&
+    return entry.second.outage != OutageKind::kNoGateways &&
+           entry.second.outage != OutageKind::kNoOperators && entry.second.get_start_ms() <= since_ms &&
            entry.second.get_end_ms() > now_ms;
   });
   const bool is_judged = !has_site_fault(since_ms, now_ms) && count_faults(since_ms, now_ms, index) == 0;
@@ -158,7 +251,7 @@ void GroupChecker::check_operators() {
   const int64_t end_ms = convert_to_ms(city_.model.options.duration_s);
   for (auto client = clients.begin(); client != clients.end(); ++client) {
     const int64_t start_ms = client->start_ms.value_or(end_ms);
-    if (start_ms + kMaxLatchDelayMs > end_ms) {
+    if (start_ms + kMaxLatchDelayMs > end_ms || client->is_interrupted) {
       continue;
     }
     const std::string name = fmt::format("order {} from {} s", client->order_id, start_ms / 1000);
@@ -169,9 +262,8 @@ void GroupChecker::check_operators() {
         client->settled_ms.value_or(INT64_MAX) > start_ms + (is_lockout ? kMaxConfirmationMs : kRecoveryMs)) {
       add_violation("not confirmed in time", name);
     }
-    // A full PLC is the only cause for which a historian may refuse a lockout.
-    if (is_lockout && !client->refusal.empty() &&
-        client->refusal.find("after one is released") == std::string::npos) {
+    // A full PLC is the only cause for which a historian may refuse a lockout, and no mix fills one.
+    if (is_lockout && !client->refusal.empty()) {
       add_violation("lockout refused", fmt::format("{}: {}", name, client->refusal));
     }
     // The owner's next order may end it before it arrives, and a full PLC has no word for it.
@@ -232,6 +324,7 @@ std::vector<std::string> GroupChecker::finish_checks() {
                                        HistorianReader(group_.get_store_path(index)).read_orders());
   }
   check_operators();
+  check_answers();
   compare_stores();
   std::vector<std::string> lines;
   lines.reserve(violations_.size());

@@ -35,6 +35,10 @@ class GroupChecker {
   void check_alarm(int64_t now_ms, size_t index, const HistorianReader& reader);
   void check_spools(int64_t now_ms);
   void check_operators();
+  void check_answers();
+  void check_movement(const Plant& plant);
+  int64_t find_quiescence_ms() const;
+  void check_quiescence(int64_t now_ms, size_t index, const HistorianReader& reader);
   void compare_stores();
   void add_violation(std::string_view kind, const std::string& details);
 
@@ -45,6 +49,8 @@ class GroupChecker {
   std::map<int64_t, std::map<SiteIndex, LinkHeader>> upload_headers_;  // By time.
   std::map<size_t, bool> was_catching_up_;                             // By historian, as is the next.
   std::map<size_t, int> missing_alarm_counts_;                         // Readings in a row.
+  std::map<ActuatorId, ActuatorReading> readings_;                     // Of the last period.
+  int64_t order_change_ms_ = 0;                                        // When a PLC last executed an order.
   std::map<std::string, std::string, std::less<>> violations_;
 };
 

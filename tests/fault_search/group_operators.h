@@ -25,9 +25,14 @@ class GroupOperators {
     std::optional<OrderExchange> exchange;
     int64_t exchange_ms = 0;
     HistorianRotation rotation;
+    int64_t timeout_ms = INT64_MAX;  // After which its operator interrupts it, unless it is settled.
+    bool is_interrupted = false;
+    // An override's command waits for a state other than kPending.
+    std::optional<int64_t> finished_ms;
   };
 
-  GroupOperators(const City& city, size_t historian_count);
+  // A lockout that its author repeats next is interrupted with `interruption_probability`.
+  GroupOperators(const City& city, size_t historian_count, double interruption_probability, uint64_t seed);
 
   // Call in each sample period, before and after the gateways' messages.
   void repeat_orders(int64_t now_ms, const Sender& send_submission);
@@ -36,6 +41,8 @@ class GroupOperators {
 
  private:
   OrderSubmission make_submission(const Client& client) const;
+  static std::optional<OrderAnswer> repeat_order(int64_t now_ms, Client& client,
+                                                 const Sender& send_submission);
 
   const City& city_;
   std::vector<Client> clients_;

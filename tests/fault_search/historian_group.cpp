@@ -18,14 +18,15 @@ size_t draw_historian_count(uint64_t seed) { return 2 + derive_seed(seed, 1) % 2
 
 }  // namespace
 
-HistorianGroup::HistorianGroup(const City& city, std::filesystem::path run_directory, uint64_t seed)
+HistorianGroup::HistorianGroup(const City& city, std::filesystem::path run_directory, uint64_t seed,
+                               bool has_partitions)
     : city_(city),
       run_directory_(std::move(run_directory)),
       random_(derive_seed(seed, 2)),
       loss_(kLosses[random_.draw_index(kLosses.size())]),
       schedule_(city.scenario.faults),
       pending_events_(schedule_.get_events()),
-      operators_(city, draw_historian_count(seed)) {
+      operators_(city, draw_historian_count(seed), has_partitions ? 0.5 : 0, derive_seed(seed, 3)) {
   // Only the first one's clock is wrong, so that the historians disagree on the time.
   for (size_t index = 0; index < draw_historian_count(seed); ++index) {
     members_.emplace_back(HistorianClock(index == 0 ? city.scenario.faults : std::span<const Fault>(), 0));
@@ -34,14 +35,36 @@ HistorianGroup::HistorianGroup(const City& city, std::filesystem::path run_direc
     if (const Fault& fault = city.scenario.faults[index]; kills_historian(fault.kind)) {
       // Operators and gateways start with the first.
       const size_t historian_index = random_.draw_bool(0.3) ? 0 : random_.draw_index(members_.size());
-      const auto outage = static_cast<OutageKind>(random_.draw_index(static_cast<uint32_t>(kCount)));
+      const auto outage = static_cast<OutageKind>(random_.draw_index(static_cast<uint32_t>(kNoOperators)));
       faults_[index] = {&fault, historian_index, fault.kind == FaultKind::kHistorianOutage ? outage : kCrash};
     }
+  }
+  if (has_partitions) {
+    assign_partitions();
+  }
+}
+
+// Two faults with one start cut a historian off from the gateways and from its peers, but not from operators.
+// Most of the others hit that historian too.
+void HistorianGroup::assign_partitions() {
+  constexpr std::array kKinds{kCrash, kCrash, kPause, kNoOperators};
+  size_t cut_off_index = 0;
+  GroupFault* previous = nullptr;
+  for (auto& [index, fault] : faults_) {
+    if (previous != nullptr && previous->get_start_ms() == fault.get_start_ms()) {
+      cut_off_index = random_.draw_bool(0.6) ? 0 : fault.historian_index;
+      *previous = {previous->fault, cut_off_index, kNoGateways};
+      fault = {fault.fault, cut_off_index, kNoPeers};
+    } else {
+      fault.historian_index = random_.draw_bool(0.6) ? cut_off_index : fault.historian_index;
+      fault.outage = kKinds[random_.draw_index(kKinds.size())];
+    }
+    previous = &fault;
   }
 }
 
 std::string HistorianGroup::describe_faults() const {
-  constexpr std::array kNames{"crash", "pause", "no gateways", "no peers", "isolation"};
+  constexpr std::array kNames{"crash", "pause", "no gateways", "no peers", "isolation", "no operators"};
   std::string text = fmt::format("{} historians, loss {}", members_.size(), loss_);
   for (const auto& [index, fault] : faults_) {
     text += fmt::format("; {}: {} {}-{} s", fault.historian_index,
@@ -116,7 +139,7 @@ void HistorianGroup::receive(int64_t now_ms, BackhaulQueue& messages) {
 
 void HistorianGroup::repeat_orders() {
   operators_.repeat_orders(now_ms_, [&](size_t index, const OrderSubmission& submission) {
-    return !is_running(index) || has_outage(index, {kIsolation})
+    return !is_running(index) || has_outage(index, {kIsolation, kNoOperators})
                ? std::nullopt
                : decode_message<OrderAnswer>(
                      boot(index).handle_message(members_[index].clock.read_ms(now_ms_), kOperatorId,

@@ -20,7 +20,7 @@
 namespace stormmesh::test {
 
 // What an outage is. A loss or a rollback of a disk is always a crash.
-enum class OutageKind : uint8_t { kCrash, kPause, kNoGateways, kNoPeers, kIsolation, kCount };
+enum class OutageKind : uint8_t { kCrash, kPause, kNoGateways, kNoPeers, kIsolation, kNoOperators };
 
 struct GroupFault {
   const Fault* fault = nullptr;
@@ -34,7 +34,8 @@ struct GroupFault {
 class HistorianGroup final : public HistorianHost {
  public:
   // `seed` decides the number of historians, the loss of datagrams, and whom each fault hits and how.
-  HistorianGroup(const City& city, std::filesystem::path run_directory, uint64_t seed);
+  // `has_partitions` for the faults of draw_partitions, under which operators also interrupt their commands.
+  HistorianGroup(const City& city, std::filesystem::path run_directory, uint64_t seed, bool has_partitions);
 
   void receive(int64_t now_ms, BackhaulQueue& messages) override;
   void advance(int64_t now_ms, bool is_final) override;
@@ -68,6 +69,7 @@ class HistorianGroup final : public HistorianHost {
     std::vector<uint8_t> bytes;
   };
 
+  void assign_partitions();
   bool has_outage(size_t index, std::initializer_list<OutageKind> kinds) const;
   bool is_running(size_t index) const;
   bool is_delivered(size_t index, OutageKind partition);

@@ -94,7 +94,7 @@ TEST(ActuatorOrders, OnlyOpenOrdersAreVisited) {
   ActuatorOrders entry;
   for (uint32_t id = 1; id <= 1000; ++id) {
     entry.add_order({.id = id, .action = OrderAction::kOverride, .expires_at_ms = 1000, .sequence = id});
-    entry.withdraw_override();
+    entry.withdraw_override(id);
     entry.outcomes.add_outcome({{id, id % 2 == 0 ? OrderOutcome::kApplied : OrderOutcome::kRefusedOutdated}});
     ASSERT_EQ(entry.list_open_orders().size(), 1);
     entry.update_states(0);

@@ -19,6 +19,23 @@ TEST_F(SiteLatch, ALatchThatIsSetAtAnIdleSiteIsReportedAndCanBeClearedThere) {
   EXPECT_FALSE(target.actuator.is_locked_out);
 }
 
+TEST_F(SiteLatch, TheLocalLatchTakesNoSlotAndIsListedBesideFourLockouts) {
+  target.set_local_latch(true);
+  for (const char* author : {"crew 1", "crew 2", "crew 3", "crew 4"}) {
+    network.run_for(600);
+    lock_out(author);
+  }
+  const auto count_orders_in_force = [&] {
+    network.run_for(600);
+    return open_reader().read_current_orders(network.get_historian_ms()).active_orders.size();
+  };
+  EXPECT_EQ(count_orders_in_force(), 5);
+  for (const bool is_set : {false, true, false}) {
+    target.set_local_latch(is_set);
+    EXPECT_EQ(count_orders_in_force(), is_set ? 5 : 4);
+  }
+}
+
 TEST_F(SiteLatch, P1AnOldReleaseEndsNoNewLatch) {
   lock_out("crew");
   network.run_for(600);

@@ -5,6 +5,7 @@
 #include "core/node/backhaul_multiplexer.h"
 #include "core/protocol/downlink_frame.h"
 #include "core/protocol/replica_frame.h"
+#include "services/historian/ingest/gateway_contact.h"
 
 namespace stormmesh {
 namespace {
@@ -86,6 +87,24 @@ TEST_F(MultiplexerTest, AnItemIsDeliveredOnceEveryHistorianHasIt) {
   EXPECT_EQ(acknowledgement, (LinkAcknowledgement{0, 1, 0}));
   receive_acknowledgement(1, 11, 3, 0b1110);
   EXPECT_EQ(acknowledgement, (LinkAcknowledgement{0, 1, 3, 0b1010}));
+}
+
+TEST_F(MultiplexerTest, AReportConfirmsNoContactWhileAnotherHistorianHasMoreUploads) {
+  const Catalogue catalogue{{.is_gateway = true}};
+  const HistorianOptions options{.peer_indices = {1}};
+  GatewayContact contact(catalogue, options, [](int64_t /*now_ms*/) {});
+  const auto answer_poll = [&] {
+    EXPECT_FALSE(contact.confirm_contact(now_ms));
+    Bytes report = encode_values(ReportHeader{.sender = 0});
+    contact.handle_message(now_ms, 0, multiplexer.adapt_outgoing_message(now_ms, 0, report));
+    return contact.confirm_contact(now_ms);
+  };
+  send_upload();
+  receive_acknowledgement(0, 10, 2);
+  receive_acknowledgement(1, 11, 3);
+  EXPECT_FALSE(answer_poll());
+  receive_acknowledgement(0, 10, 3);
+  EXPECT_TRUE(answer_poll());
 }
 
 TEST_F(MultiplexerTest, ASilentHistorianIsDroppedAndGetsTheSpoolAgainWhenItReturns) {

@@ -107,6 +107,13 @@ void BackhaulMultiplexer::adapt_report(int64_t now_ms, const HistorianState& his
                                        std::span<uint8_t> report) const {
   auto header = WireReader(report).read<ReportHeader>();
   header.mode = ReportingMode{header.mode} == merge_modes(now_ms) ? historian.mode : ReportingMode{};
+  const auto is_ahead = [&own = historian.acknowledgement](const HistorianState& other) {
+    return std::pair(other.acknowledgement.epoch, other.acknowledgement.received_end) >
+           std::pair(own.epoch, own.received_end);
+  };
+  if (historian.is_addressed && std::ranges::any_of(historians_, is_ahead)) {
+    header.mark_receiver_behind();
+  }
   WireWriter(report).write(header);
   // One tick covers the rounding of the two offsets, so that the stamp stays a lower bound.
   convert_stamps(report.subspan(sizeof header), [&](uint32_t stamp) {

@@ -40,6 +40,10 @@ struct [[gnu::packed]] ReportHeader {
   uint8_t sequence = 0;
   uint8_t newest_sequence = 0;
   uint16_t next_report_s = 0;  // The sender transmits again within this time.
+
+  // From a gateway to one of several historians: another has received uploads that this one lacks.
+  bool is_receiver_behind() const { return next_hop != kNoSite; }
+  void mark_receiver_behind() { next_hop = sender; }
 };
 
 inline constexpr size_t kMaxReportEntriesSize = kMaxPayloadSize - sizeof(ReportHeader);

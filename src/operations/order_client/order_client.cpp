@@ -73,10 +73,10 @@ OrderReceipt send_order(OrderLink& link, const OperatorOrder& order,
                     timeout_us / 1'000'000));
   }
   if (!answer->refusal.empty() && exchange.may_be_stored()) {
-    throw std::runtime_error(
-        "the historian may have taken the order before it restarted, so look for it in `stormmesh watch`. It "
-        "does not take it now: " +
-        answer->refusal);
+    throw std::runtime_error(std::string(link.get_historian_count() > 1
+                                             ? "a historian that has failed may have taken the order"
+                                             : "the historian may have taken the order before it restarted") +
+                             ", so look for it in `stormmesh watch`. It is refused now: " + answer->refusal);
   }
   if (!answer->refusal.empty()) {
     throw InputError("order refused: " + answer->refusal);

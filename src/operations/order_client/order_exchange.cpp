@@ -27,13 +27,14 @@ bool OrderExchange::handle_answer(int64_t age_ms, OrderAnswer answer) {
   if (answer.nonce != submission_.nonce || is_finished()) {
     return false;
   }
-  const SessionTime sent = answer.sent.value_or(SessionTime{});
-  const int64_t given_ms = sent.time_ms - age_ms - age_ms / kDriftDivisor;
-  const bool is_new_session = sent.session_id != ticket_.given.session_id;
-  if (is_new_session) {
-    ticket_ = {{sent.session_id, given_ms}, answer_.has_value(), ticket_.is_age_known};
+  const bool is_new_session = answer.sent && answer.sent->session_id != ticket_.given.session_id;
+  if (answer.sent) {
+    const int64_t given_ms = answer.sent->time_ms - age_ms - age_ms / kDriftDivisor;
+    if (is_new_session) {
+      ticket_ = {{answer.sent->session_id, given_ms}, ticket_.given.session_id != 0, ticket_.is_age_known};
+    }
+    ticket_.given.time_ms = std::max(ticket_.given.time_ms, given_ms);
   }
-  ticket_.given.time_ms = std::max(ticket_.given.time_ms, given_ms);
   if (answer.order_id != 0 && !submission_.is_replicated) {
     submission_.target_id = answer.target_id;
     submission_.is_replicated = answer.is_replicated;

@@ -34,6 +34,8 @@ constexpr int64_t kMinBacklogAgeMs = 1'200'000;
 constexpr int64_t kBacklogPauseMs = 600'000;
 // Above the longest that a historian waits for its replicas before it grants an epoch.
 constexpr int64_t kEpochGrantTimeoutMs = 600'000;
+// An operator's program that has not repeated its order for this long has exited or gone to a peer.
+constexpr int64_t kOperatorTimeoutMs = 3 * kSamplePeriod.count();
 
 bool is_from_backlog(std::span<const uint8_t> item, int64_t now_ms) {
   WireReader reader(item);
@@ -86,6 +88,7 @@ class Historian::Implementation {
     stored_items_.swap(received_items);
     received_items.clear();
     has_urgent_items = false;
+    had_contact_at_commit = contact.has_contact(now_ms);
     collector.take_batch(stored_statuses_);
     archive.get_replicated_keys().advance_keys(
         std::bind_front(&Replicator::get_replicated_commit, &replicator));
@@ -165,7 +168,7 @@ class Historian::Implementation {
     archive.get_orders().handle_timers(now_ms);
     archive.get_orders().close_undelivered_orders(
         now_ms, [&](SiteIndex site) { return archive.get_log(site).get_last_key(); },
-        [&](SiteIndex site) { return has_site_orders(now_ms, site); });
+        make_order_view(now_ms));
     has_open_orders = archive.get_orders().has_orders_to_send();
     has_downlink_work =
         has_open_orders || archive.get_receipts().has_work(now_ms) || archive.get_catch_up().is_catching_up();
@@ -246,6 +249,24 @@ class Historian::Implementation {
     return !catch_up.awaits_gateways(now_ms) && !catch_up.awaits_site(now_ms, site);
   }
 
+  OrderView make_order_view(int64_t now_ms) {
+    const bool has_contact = !has_peers() || (had_contact_at_commit && contact.has_contact(now_ms));
+    return {[=, this](SiteIndex site) { return has_contact && has_site_orders(now_ms, site); },
+            (has_contact ? contact.get_contact_start_ms(now_ms) : now_ms) - kOperatorTimeoutMs};
+  }
+
+  // Whether no peer has had an order that the store lacks. If not, it polls the gateways.
+  bool confirm_view(int64_t now_ms) {
+    if (!contact.confirm_contact(now_ms)) {
+      return false;
+    }
+    if (has_peers() && has_urgent_items) {
+      begin_commit(now_ms, false);
+      finish_commit(now_ms);
+    }
+    return true;
+  }
+
   // The name of a gateway whose log this boot has yet to read, if those may hold all `copy_count` copies of
   // an order.
   std::optional<std::string> find_unread_gateway(size_t copy_count) {
@@ -275,6 +296,37 @@ class Historian::Implementation {
            !(catch_up.awaits_gateways(now_ms) && find_unread_gateway(count_required_copies(catalogue)));
   }
 
+  bool is_entry_current(int64_t now_ms, const OrderRequest& request) {
+    return (request.action == OrderAction::kOverride ? can_judge_override(now_ms, get_actuator(request))
+                                                     : has_site_orders(now_ms, request.site)) ||
+           is_bug_planted("override_supersedes_lockout");
+  }
+
+  // Otherwise the request is neither taken nor refused, and its operator's program asks a peer.
+  bool can_judge_request(int64_t now_ms, const OrderRequest& request) {
+    const bool is_current = is_entry_current(now_ms, request);
+    // A lockout is right whatever the historian lacks, so only its refusal needs a current view.
+    if (request.action == OrderAction::kLockout) {
+      return !is_current || !is_module_full(await_archive().get_orders().get_entry(get_actuator(request))) ||
+             confirm_view(now_ms);
+    }
+    // A silent peer may have the logs for whose lack check_gateway_logs refuses.
+    return is_current && confirm_view(now_ms) &&
+           !(request.action == OrderAction::kOverride && peers.has_silent_peer() &&
+             find_unread_gateway(count_required_copies(catalogue)));
+  }
+
+  // For a request that cannot be judged.
+  std::string describe_outdated_view(int64_t now_ms) {
+    const std::optional<std::string> gateway = find_unread_gateway(1);
+    if (!contact.has_contact(now_ms) || (has_peers() && gateway)) {
+      return fmt::format("the historian has not taken the order, since it {}; send it again",
+                         contact.has_contact(now_ms) ? fmt::format("lacks the log of gateway '{}'", *gateway)
+                                                     : "has no contact with the gateways");
+    }
+    return "";
+  }
+
   // Throws InputError while the gateways whose logs this boot has not read may hold every copy of a lockout.
   void check_gateway_logs(ActuatorId actuator) {
     if (!await_archive().get_orders().get_entry(actuator).list_lockouts().empty()) {
@@ -296,11 +348,9 @@ class Historian::Implementation {
                                  ? request.age_ms > now_ms - options.boot_ms &&
                                        archive.get_catch_up().awaits_site(now_ms, request.site)
                                  : !has_site_orders(now_ms, request.site);
-    // Only the historian that took an override sends it, and the site's log shows the outcome to all.
-    const bool is_sent_by_peer = has_peers() && order.action == OrderAction::kOverride &&
-                                 order.state == OrderState::kUnknown && !order.end &&
-                                 now_ms < order.submitted_ms + kMaxAcknowledgementDelayMs;
-    return is_outdated || is_sent_by_peer
+    // A lockout that was in force when the contact ended may have been released since.
+    return is_outdated || (order.action == OrderAction::kLockout && order.state != OrderState::kPending &&
+                           !confirm_view(now_ms))
                ? OrderState::kPending
                : archive.get_orders().get_entry(actuator).get_answered_state(now_ms, order);
   }
@@ -363,17 +413,26 @@ class Historian::Implementation {
     Archive& archive = await_archive();
     OrderQueue& orders = archive.get_orders();
     orders.handle_timers(now_ms);
-    const auto is_current = [&](SiteIndex site) { return has_site_orders(now_ms, site); };
+    if (orders.has_orders_to_send()) {
+      contact.renew_contact(now_ms);
+    }
+    const OrderView view = make_order_view(now_ms);
+    orders.withdraw_abandoned_orders(
+        now_ms, view, [&](SiteIndex site) { return archive.get_statuses().is_reachable(site); });
     // A gateway takes kMaxOrderCopyCount requests in one cycle.
     if (now_ms >= next_copy_ms) {
-      for (const Order& order : orders.take_due_copies(now_ms, is_current)) {
+      for (const Order& order : orders.take_due_copies(now_ms, view)) {
         links.send_copy_request({order, sign_order(options.keys.copy_key, order)});
         next_copy_ms = (now_ms / kSamplePeriod.count() + 1) * kSamplePeriod.count();
       }
     }
     const auto trace_route = [&](SiteIndex site) { return archive.get_statuses().trace_route(site); };
-    for (const auto& [outgoing, route] :
-         dispatcher.take_due_attempts(now_ms, orders.list_outgoing_orders(now_ms, is_current), trace_route)) {
+    const std::vector outgoing_orders = orders.list_outgoing_orders(now_ms, view);
+    // The dispatcher would start the retries of each order again after a lost poll.
+    if (outgoing_orders.empty() && has_peers() && !(had_contact_at_commit && contact.has_contact(now_ms))) {
+      return;
+    }
+    for (const auto& [outgoing, route] : dispatcher.take_due_attempts(now_ms, outgoing_orders, trace_route)) {
       const int64_t elapsed_ms = options.read_clock_ms ? options.read_clock_ms() - now_ms : 0;
       const int64_t age_ms =
           std::min<int64_t>(outgoing.age_ms + std::max<int64_t>(elapsed_ms, 0), UINT32_MAX);
@@ -393,13 +452,14 @@ class Historian::Implementation {
                    {std::bind_front(&Implementation::await_archive, this),
                     std::bind_front(&Implementation::add_item, this),
                     std::bind_front(&StatusCollector::handle_peer_round, &collector)}};
-  GatewayContact contact{options, std::bind_front(&StatusCollector::poll_gateways, &collector)};
+  GatewayContact contact{catalogue, options, std::bind_front(&StatusCollector::poll_gateways, &collector)};
   OperatorSession session{options.boot_id};
   OrderDispatcher dispatcher;
   std::vector<ReceivedItem> received_items;
   bool has_downlink_work = false;  // As of the last finished commit or order, so that a tick need not wait.
   bool has_open_orders = false;    // Likewise.
   bool has_urgent_items = false;   // In `received_items`.
+  bool had_contact_at_commit = false;
   int64_t backlog_end_ms = 0;
   int64_t next_copy_ms = 0;
   int64_t next_resend_ms = 0;
@@ -427,7 +487,7 @@ void Historian::handle_message(int64_t now_ms, SiteIndex gateway, std::span<cons
     return;
   }
   if (tag != kReplicaFrameTag) {
-    state.contact.handle_message(now_ms, gateway);
+    state.contact.handle_message(now_ms, gateway, message);
   }
   if (tag == kReportFrameTag) {
     state.collector.handle_report(now_ms, gateway, message);
@@ -511,10 +571,7 @@ std::optional<StoredOrder> Historian::submit_order(int64_t now_ms, const OrderRe
   Implementation& state = *implementation_;
   OrderQueue& orders = state.await_archive().get_orders();
   validate_request(state.catalogue, request);
-  const bool is_current =
-      (request.action == OrderAction::kOverride ? state.can_judge_override(now_ms, get_actuator(request))
-                                                : state.has_site_orders(now_ms, request.site)) ||
-      is_bug_planted("override_supersedes_lockout");
+  const bool is_current = state.is_entry_current(now_ms, request);
   if (const StoredOrder* order = orders.match_request(now_ms, request, is_current)) {
     return *order;
   }
@@ -531,8 +588,7 @@ std::optional<StoredOrder> Historian::submit_order(int64_t now_ms, const OrderRe
         site.actuators[request.actuator_index], get_order_action_name(request.action), site.name,
         other_site->name));
   }
-  // A lockout is right whatever the historian has lost, so it never waits.
-  if ((request.action != OrderAction::kLockout && !(is_current && state.contact.confirm_contact(now_ms))) ||
+  if (!state.can_judge_request(now_ms, request) ||
       (is_bug_planted("orders_wait_for_clock") &&
        now_ms < state.options.boot_ms - state.options.clock_step_ms)) {
     return std::nullopt;
@@ -564,8 +620,12 @@ OrderAnswer Historian::answer_submission(int64_t now_ms, const OrderSubmission& 
       state.check_submission(submission, request, is_shadow);
       if (submission.is_replicated || submit_order(now_ms, request)) {
         answer = state.make_answer(now_ms, submission, request);
-      } else if (!request.is_dry_run && state.has_site_orders(now_ms, request.site) &&
-                 state.contact.confirm_contact(now_ms)) {
+      } else if (!state.can_judge_request(now_ms, request)) {
+        // Without a ticket no delayed repeat can be taken here, so a peer's refusal is final.
+        return {.nonce = submission.nonce,
+                .warning = state.describe_outdated_view(now_ms),
+                .sent = request.is_dry_run ? std::nullopt : std::optional(now)};
+      } else if (!request.is_dry_run) {
         answer.warning =
             request.action != OrderAction::kRelease
                 ? "another order on that asset overtook this one, which is not confirmed; send it again"

@@ -193,7 +193,9 @@ void OrderReporter::log_outcomes(const Sample& sample, uint8_t actuator_index, E
                        (has_new_order && registers.last_order_id == registers.override_id))) {
     append_event(registers.override_id, *override_end);
   }
-  if (has_new_latch && !registers.is_latched_locally && !logged_.contains(latch_id)) {
+  // A report of four lockouts has no space for the local latch.
+  const bool may_omit_latch = logged_.count_ids() == kMaxLockoutCount && registers.local_latch_count != 0;
+  if ((has_new_latch || may_omit_latch) && !registers.is_latched_locally && !logged_.contains(latch_id)) {
     append_event(latch_id, OrderOutcome::kReleased);
   }
   for (size_t index = 0; const uint32_t id : logged_.ids) {

@@ -2,28 +2,35 @@
 // store looks current, while its peers may have taken orders.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <functional>
-#include <optional>
-#include <set>
+#include <map>
+#include <span>
 #include <utility>
 
+#include "core/protocol/status_frame.h"
 #include "services/historian/historian.h"
 
 namespace stormmesh {
 
 class GatewayContact {
  public:
-  GatewayContact(const HistorianOptions& options, std::function<void(int64_t now_ms)> poll_gateways)
-      : options_(options), poll_gateways_(std::move(poll_gateways)) {}
+  GatewayContact(const Catalogue& catalogue, const HistorianOptions& options,
+                 std::function<void(int64_t now_ms)> poll_gateways)
+      : catalogue_(catalogue), options_(options), poll_gateways_(std::move(poll_gateways)) {}
 
-  // For an upload or a report.
-  void handle_message(int64_t now_ms, SiteIndex gateway) {
-    gateways_.insert(gateway);
-    if (poll_ms_ && now_ms <= *std::exchange(poll_ms_, std::nullopt) + kValidityMs) {
-      confirmed_ms_ = now_ms;
+  // For an upload or a report. One that has not been asked for may have waited in the socket through a pause.
+  void handle_message(int64_t now_ms, SiteIndex gateway, std::span<const uint8_t> message) {
+    int64_t& confirmed_ms = gateways_.try_emplace(gateway, kNeverMs).first->second;
+    if (message.empty() || message[0] != kReportFrameTag || now_ms > poll_ms_ + kValidityMs ||
+        WireReader(message).read<ReportHeader>().is_receiver_behind()) {
+      return;
     }
+    contact_start_ms_ = get_contact_start_ms(now_ms);
+    first_answer_ms_ = has_contact(now_ms) ? first_answer_ms_ : now_ms;
+    confirmed_ms = confirmed_ms_ = now_ms;
   }
 
   // See kDropNoticeTag.
@@ -37,30 +44,54 @@ class GatewayContact {
 
   bool is_dropped() const { return is_dropped_; }
 
-  // Whether a gateway has just answered a poll without a drop notice. If not, it polls them. A message that
-  // has not been asked for may have waited in the socket through a pause.
-  bool confirm_contact(int64_t now_ms) {
+  // Whether a gateway has just answered a poll, and had given no other historian more than this one.
+  bool has_contact(int64_t now_ms) const {
+    return options_.peer_indices.empty() || (now_ms <= confirmed_ms_ + kValidityMs && !is_dropped_);
+  }
+
+  // Since when no interruption of the contact has lasted long enough for an order and its release.
+  int64_t get_contact_start_ms(int64_t now_ms) const {
     if (options_.peer_indices.empty()) {
-      return true;
+      return kNeverMs;
     }
-    const bool is_confirmed = confirmed_ms_ && now_ms <= *confirmed_ms_ + kValidityMs;
-    if (!is_confirmed && (!poll_ms_ || now_ms >= *poll_ms_ + kPollPeriodMs)) {
+    return now_ms <= confirmed_ms_ + kMaxInterruptionMs ? contact_start_ms_ : now_ms;
+  }
+
+  // Call it in each sample period in which has_contact is to hold.
+  void renew_contact(int64_t now_ms) {
+    if (!options_.peer_indices.empty() && now_ms >= poll_ms_ + kPollPeriodMs) {
       poll_ms_ = now_ms;
       poll_gateways_(now_ms);
     }
-    return is_confirmed && !is_dropped_;
+  }
+
+  // As has_contact, for every gateway that answers in time, since one may have the only copy of an order.
+  bool confirm_contact(int64_t now_ms) {
+    renew_contact(now_ms);
+    const auto is_confirmed = [&](const auto& gateway) { return now_ms <= gateway.second + kValidityMs; };
+    const auto is_in_service = [](const CatalogueSite& site) { return site.is_gateway && !site.is_retired; };
+    return has_contact(now_ms) &&
+           (options_.peer_indices.empty() || now_ms >= first_answer_ms_ + kSamplePeriod.count() ||
+            std::ranges::count_if(gateways_, is_confirmed) >=
+                std::ranges::count_if(catalogue_, is_in_service));
   }
 
  private:
   // An order that goes past this historian to a peer takes longer than this to be confirmed.
   static constexpr int64_t kValidityMs = 2 * kSamplePeriod.count();
+  // A gateway keeps its uploads for a silent historian for at least this long.
+  static constexpr int64_t kMaxInterruptionMs = 30'000;
   static constexpr int64_t kPollPeriodMs = 1000;
 
+  const Catalogue& catalogue_;
   const HistorianOptions& options_;
   std::function<void(int64_t now_ms)> poll_gateways_;
-  std::set<SiteIndex> gateways_;    // Those from which this boot has had an upload or a report.
-  std::optional<int64_t> poll_ms_;  // Of the unanswered poll.
-  std::optional<int64_t> confirmed_ms_;
+  // Those from which this boot has had an upload or a report, each with the time of its last confirmation.
+  std::map<SiteIndex, int64_t> gateways_;
+  int64_t poll_ms_ = kNeverMs;
+  int64_t confirmed_ms_ = kNeverMs;     // By any gateway.
+  int64_t first_answer_ms_ = kNeverMs;  // Since has_contact was last false.
+  int64_t contact_start_ms_ = kNeverMs;
   bool is_dropped_ = false;
 };
 

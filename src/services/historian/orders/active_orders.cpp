@@ -67,7 +67,7 @@ std::vector<ActiveOrderStatus> list_active_orders(int64_t now_ms, std::optional<
                                                   const ActuatorOrders& entry) {
   const OrderSet held = entry.get_held_orders();
   std::vector<ActiveOrderStatus> statuses;
-  for (const uint32_t id : held.ids) {
+  for (const uint32_t id : entry.list_held_ids()) {
     const auto found = entry.orders.find(id);
     if (found == entry.orders.end() || (!held.is_locked_out && now_ms >= found->second.expires_at_ms)) {
       continue;

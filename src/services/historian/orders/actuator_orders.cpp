@@ -1,6 +1,7 @@
 #include "services/historian/orders/actuator_orders.h"
 
 #include <algorithm>
+#include <iterator>
 #include <map>
 #include <ranges>
 #include <set>
@@ -50,7 +51,27 @@ uint32_t find_evictable_lockout(const ActuatorOrders& entry, const StoredOrder& 
 
 }  // namespace
 
+std::vector<uint32_t> ActuatorOrders::list_unended_latches() const {
+  std::vector<uint32_t> ids;
+  for (auto entry = orders.lower_bound(kSiteLatchFlag); entry != orders.end(); ++entry) {
+    if (is_local_latch_id(entry->first) && !entry->second.end) {
+      ids.push_back(entry->first);
+    }
+  }
+  return ids;
+}
+
+std::vector<uint32_t> ActuatorOrders::list_held_ids() const {
+  const OrderSet held = get_held_orders();
+  std::vector<uint32_t> ids = is_every_slot_used(held) ? list_unended_latches() : std::vector<uint32_t>();
+  ids.insert(ids.end(), held.ids.begin(), held.ids.begin() + static_cast<ptrdiff_t>(held.count_ids()));
+  return ids;
+}
+
 bool ActuatorOrders::is_live(const StoredOrder& order) const {
+  if (is_local_latch_id(order.id)) {
+    return std::ranges::count(list_held_ids(), order.id) > 0;
+  }
   if (get_held_orders().contains(order.id) || order.action != OrderAction::kOverride) {
     return get_held_orders().contains(order.id) || is_required_lockout(order);
   }
@@ -65,7 +86,8 @@ bool ActuatorOrders::may_take_effect(const StoredOrder& order) const {
   const bool may_be_sent =
       order.action == OrderAction::kOverride
           ? order.state == OrderState::kUnknown && !order.end &&
-                (order.base_version == get_held_orders().version || order.base_version == kUnboundVersion)
+                (order.base_version == get_held_orders().version || order.base_version == kUnboundVersion ||
+                 order.base_version == kPeerVersion)
           : order.action == OrderAction::kLockout && order.is_authentic && has_successor(order.id);
   return may_be_sent && find_successor(order.id, is_applied) == nullptr;
 }
@@ -73,7 +95,7 @@ bool ActuatorOrders::may_take_effect(const StoredOrder& order) const {
 std::vector<const StoredOrder*> ActuatorOrders::list_open_orders() const {
   std::set<uint32_t> ids = open_ids_;
   const OrderSet held = get_held_orders();
-  ids.insert(held.ids.begin(), held.ids.end());
+  std::ranges::copy(list_held_ids(), std::inserter(ids, ids.end()));
   for (const auto& [successor_id, held_id] : map_held_targets(*this, held)) {
     ids.insert(successor_id);
   }
@@ -104,7 +126,7 @@ OrderState ActuatorOrders::get_answered_state(int64_t now_ms, const StoredOrder&
                                                                                     : order.state;
   }
   if (order.state == OrderState::kUnknown) {
-    return OrderState::kSuperseded;
+    return order.successor_id != 0 ? OrderState::kUnknown : OrderState::kSuperseded;
   }
   if (order.state != OrderState::kAcknowledged) {
     return order.state;
@@ -146,7 +168,7 @@ std::vector<DueOrder> ActuatorOrders::list_due_orders() const {
         by_urgency.emplace(Urgency::kLateReplacement, due);
       }
     } else if (is_required_lockout(*order)) {
-      if (held.count_ids() < kMaxLockoutCount || due.held_target_id != 0) {
+      if (!is_every_slot_used(held) || due.held_target_id != 0) {
         by_urgency.emplace(Urgency::kLockout, held.is_locked_out ? due : DueOrder{order->id});
       } else if (const uint32_t evicted_id = find_evictable_lockout(*this, *order)) {
         evictions.emplace(Urgency::kLockout, DueOrder{order->id, evicted_id});
@@ -182,15 +204,17 @@ OrderState ActuatorOrders::stop_override(StoredOrder& order) {
   return OrderState::kUnknown;
 }
 
-const StoredOrder* ActuatorOrders::withdraw_override() {
-  for (const uint32_t id : open_ids_) {
-    if (StoredOrder& order = orders.at(id);
-        order.action == OrderAction::kOverride && order.state == OrderState::kPending) {
-      order.state = stop_override(order);
-      return &order;
-    }
-  }
-  return nullptr;
+void ActuatorOrders::withdraw_override(uint32_t id) {
+  StoredOrder& order = orders.at(id);
+  order.state = stop_override(order);
+}
+
+std::vector<const StoredOrder*> ActuatorOrders::list_pending_overrides() const {
+  std::vector<const StoredOrder*> overrides = list_open_orders();
+  std::erase_if(overrides, [](const StoredOrder* order) {
+    return order->action != OrderAction::kOverride || order->state != OrderState::kPending;
+  });
+  return overrides;
 }
 
 // For an `order` without a final state.
@@ -218,6 +242,14 @@ OrderState ActuatorOrders::derive_state(StoredOrder& order, int64_t now_ms, bool
   }
   if (order.state != OrderState::kPending || order.end) {
     return OrderState::kUnknown;
+  }
+  // Its dates are of another clock, and this historian's view may be older than that of its sender.
+  if (order.is_sent_by_peer()) {
+    const StoredOrder* held = find_order(get_held_orders().ids[0]);
+    const bool is_replaced = held != nullptr && held->action == OrderAction::kOverride &&
+                             held->is_authentic && order.is_authentic && held->sequence > order.sequence;
+    return is_replaced || find_successor(order.id, is_applied) != nullptr ? stop_override(order)
+                                                                          : OrderState::kPending;
   }
   if (has_successor(order.id) || !list_lockouts().empty() ||
       (order.base_version != kUnboundVersion && order.base_version != get_held_orders().version)) {

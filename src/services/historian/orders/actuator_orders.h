@@ -36,6 +36,11 @@ struct OrderReport {
 // The `base_version` of an override that waits for earlier orders. No PLC reaches it.
 inline constexpr uint32_t kUnboundVersion = UINT32_MAX;
 
+// The local latch takes no slot of the PLC, and such a report omits it.
+inline bool is_every_slot_used(const OrderSet& held) {
+  return held.count_ids() == kMaxLockoutCount && !is_local_latch_id(held.ids[0]);
+}
+
 struct DueOrder {
   uint32_t id = 0;
   uint32_t held_target_id = 0;  // The order in the PLC that it ends or evicts, or 0.
@@ -55,6 +60,10 @@ struct ActuatorOrders : OrderIndex {
   std::set<uint32_t> sent_override_ids;
 
   OrderSet get_held_orders() const { return report ? report->held : OrderSet{}; }
+  // The local latches of which no end is known.
+  std::vector<uint32_t> list_unended_latches() const;
+  // Those of the report, and a local latch for which it has no space.
+  std::vector<uint32_t> list_held_ids() const;
   // Whether `order` is in force, or is a lockout or an override that is to be brought into force.
   bool is_live(const StoredOrder& order) const;
   // Whether `order` is not to be brought into force, but may be in transit or in the PLC unreported.
@@ -70,8 +79,11 @@ struct ActuatorOrders : OrderIndex {
   // For an `order` without a final state: the record after which its PLC cannot take it, or null.
   const LoggedOutcome* find_closing_outcome(const StoredOrder& order) const;
 
-  // Withdraws the pending override, and returns it. Null if there is none.
-  const StoredOrder* withdraw_override();
+  // At most one of them is this historian's to send.
+  std::vector<const StoredOrder*> list_pending_overrides() const;
+
+  // Has the site asked to refuse the override `id`.
+  void withdraw_override(uint32_t id);
   // Returns the ids of the orders whose rows it changed.
   std::vector<uint32_t> update_states(int64_t now_ms);
 

@@ -45,7 +45,24 @@ std::set<int64_t> read_reported_ids(Database& database) {
        query.step();) {
     ids.insert({query.get(0), query.get(1), query.get(2), query.get(3)});
   }
+  // A report of four lockouts omits the local latch, whose only outcome is then its start.
+  database.get_connection().scan_query(
+      fmt::format("SELECT order_id FROM order_outcomes WHERE order_id > {} GROUP BY order_id, site_id "
+                  "HAVING max(outcome) = {}",
+                  kMaxOrderId, static_cast<int>(OrderOutcome::kApplied)),
+      [&](const Row& row) { ids.insert(row.get_integer(0)); });
   return ids;
+}
+
+// Each target, and the order that ends it.
+using OrderLinks = std::vector<std::pair<int64_t, int64_t>>;
+
+void append_successor_links(Database& database, const std::vector<int64_t>& target_ids, OrderLinks& links) {
+  database.get_connection().scan_query(
+      fmt::format("SELECT order_id, cause_id FROM order_outcomes WHERE order_id IN ({}) AND outcome = {}",
+                  fmt::join(target_ids, ", "), static_cast<int>(kSuccessorLink)),
+      [&](const Row& row) { links.emplace_back(row.get_integer(0), row.get_integer(1)); });
+  std::ranges::sort(links);
 }
 
 }  // namespace
@@ -53,7 +70,7 @@ std::set<int64_t> read_reported_ids(Database& database) {
 OrderSelection select_current_orders(Database& database) {
   OrderSelection selection;
   std::vector<OrderEntry> entries = read_entries(database, selection.counts);
-  std::vector<std::pair<int64_t, int64_t>> links;  // Each target, and the order that names it.
+  OrderLinks links;
   for (const OrderEntry& entry : entries) {
     if (entry.target_id != 0) {
       links.emplace_back(entry.target_id, entry.id);
@@ -64,7 +81,7 @@ OrderSelection select_current_orders(Database& database) {
     return std::ranges::equal_range(links, target_id, {}, &std::pair<int64_t, int64_t>::first);
   };
   const std::set<int64_t> reported_ids = read_reported_ids(database);
-  std::vector<int64_t> pending_ids;
+  std::vector<int64_t> pending_ids{0};
   for (const OrderEntry& entry : entries) {
     if (entry.is_open || reported_ids.contains(entry.id) ||
         (entry.is_authentic_lockout && find_links(entry.id).empty())) {
@@ -76,6 +93,7 @@ OrderSelection select_current_orders(Database& database) {
     return std::tie(entry.submitted_ms, entry.sequence);
   });
   std::ranges::transform(entries.begin(), recent_end, std::back_inserter(pending_ids), &OrderEntry::id);
+  append_successor_links(database, pending_ids, links);
   std::set<int64_t> ids{0};
   while (!pending_ids.empty()) {
     const int64_t id = pending_ids.back();

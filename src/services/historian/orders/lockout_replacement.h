@@ -12,15 +12,11 @@
 
 namespace stormmesh {
 
-// A lockout that was repeated after a disk loss may have no target, or one that had ended already, in place
-// of the `target_id` that it had at first.
-bool is_lost_target(const OrderIndex& index, const StoredOrder& lockout, uint32_t target_id);
-
 // Those of `lockouts` whose author also has a later entry. The historian could not tell which is the later.
 std::vector<const StoredOrder*> list_duplicate_lockouts(std::span<const StoredOrder* const> lockouts);
 
 struct Replacement {
-  uint32_t id = 0;  // Of the lockout that is to have `target_id` as its target.
+  uint32_t id = 0;  // Of the lockout that replaces the lockout `target_id`.
   uint32_t target_id = 0;
 };
 

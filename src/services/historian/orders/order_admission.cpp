@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "core/protocol/record.h"
 #include "platform/support/input_error.h"
@@ -24,8 +25,11 @@ std::string describe_orders(const std::vector<const StoredOrder*>& orders) {
   return fmt::format("{}", fmt::join(texts, ", "));
 }
 
-bool is_module_full(const std::vector<const StoredOrder*>& lockouts) {
-  return lockouts.size() - list_duplicate_lockouts(lockouts).size() >= kMaxLockoutCount;
+// The local latch takes no slot.
+bool fills_module(const std::vector<const StoredOrder*>& lockouts) {
+  const auto has_slot = [](const StoredOrder* lockout) { return !is_local_latch_id(lockout->id); };
+  return std::ranges::count_if(lockouts, has_slot) - list_duplicate_lockouts(lockouts).size() >=
+         kMaxLockoutCount;
 }
 
 std::string describe_full_module(const std::string& asset, const StoredOrder& lockout,
@@ -45,7 +49,7 @@ uint32_t find_replaced_lockout(const StoredOrder& lockout, const Admission& admi
       return other->id;
     }
   }
-  if (is_module_full(lockouts) && admission.is_entry_current &&
+  if (fills_module(lockouts) && admission.is_entry_current &&
       !admission.entry.get_held_orders().contains(lockout.id)) {
     throw InputError(describe_full_module(admission.asset, lockout, lockouts) +
                      ". Do not start work; send it again after one is released");
@@ -72,6 +76,14 @@ std::vector<const StoredOrder*> find_release_targets(int64_t now_ms, const Order
       others.push_back(&order);
     }
   }
+  // A withdrawn override is answered as pending until its site has refused it, so its release is no error.
+  for (const uint32_t id : admission.entry.sent_override_ids) {
+    if (const StoredOrder* withdrawn = admission.entry.find_order(id);
+        targets.empty() && request.target_id == 0 && !others.empty() &&
+        is_same_author(withdrawn->author, owner)) {
+      targets.push_back(withdrawn);
+    }
+  }
   if (targets.empty() && (request.target_id != 0 || !others.empty())) {
     throw InputError(fmt::format(
         "{}: '{}' has no {} on it. It has {}. To end another author's order, name that author as the owner",
@@ -87,8 +99,14 @@ std::vector<const StoredOrder*> find_release_targets(int64_t now_ms, const Order
   }
   if (request.target_id == 0) {
     // An order's replacement may be in transit even if it has been superseded since.
+    std::set<const StoredOrder*> replacements_of_held;
     for (const StoredOrder*& target : targets) {
-      target = &admission.entry.find_last_replacement(*target);
+      const StoredOrder* last = &admission.entry.find_last_replacement(*target);
+      // One execution frees one slot.
+      if (!admission.entry.get_held_orders().contains(target->id) ||
+          replacements_of_held.insert(last).second) {
+        target = last;
+      }
     }
   }
   // The operator waits for the release of the last, which is the most likely to be in transit.
@@ -147,6 +165,8 @@ std::vector<StoredOrder> admit_release(const OrderRequest& request, StoredOrder 
 }
 
 }  // namespace
+
+bool is_module_full(const ActuatorOrders& entry) { return fills_module(entry.list_lockouts()); }
 
 uint32_t derive_release_part_id(uint32_t release_id, uint32_t target_id) {
   return derive_order_id(derive_seed(release_id, target_id));
@@ -270,7 +290,7 @@ std::string compose_warning(const Catalogue& catalogue, const ActuatorOrders& en
   std::vector<const StoredOrder*> lockouts = entry.list_lockouts();
   // One that was taken while the historian was catching up could not be refused.
   const OrderSet held = entry.get_held_orders();
-  if (!held.contains(order.id) && std::erase(lockouts, &order) > 0 && is_module_full(lockouts)) {
+  if (!held.contains(order.id) && std::erase(lockouts, &order) > 0 && fills_module(lockouts)) {
     return describe_full_module(asset, order, lockouts) + ". It stays pending until one is released";
   }
   if (!is_release(order.action) || lockouts.empty()) {

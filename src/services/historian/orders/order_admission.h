@@ -18,6 +18,9 @@ constexpr uint32_t derive_order_id(uint64_t request_id) { return request_id % kM
 // other part has this id.
 uint32_t derive_release_part_id(uint32_t release_id, uint32_t target_id);
 
+// Whether the lockouts in force and pending leave no slot for another author.
+bool is_module_full(const ActuatorOrders& entry);
+
 // The part of `release` that ends `target`.
 StoredOrder make_release_part(const StoredOrder& release, const StoredOrder& target);
 

@@ -24,9 +24,10 @@ class OrderCopyIndex {
 
   // `key` is that of the copy's last record in the log of `gateway`.
   void add_copy(SiteIndex gateway, RecordKey key, const StoredOrder& copy);
-  // The gateways in whose logs this boot has found a copy of `order`, which has one.
+  // The gateways in whose logs this boot has found a copy of `order`.
   size_t count_copies(const StoredOrder& order) const {
-    return last_keys_.at({get_actuator(order), order.id}).size();
+    const auto keys = last_keys_.find({get_actuator(order), order.id});
+    return keys != last_keys_.end() ? keys->second.size() : 0;
   }
   // Whether `order` has copies, and a hole within an epoch follows each of them in its gateway's log.
   bool are_copies_outdated(const StoredOrder& order, RecordStore& store);

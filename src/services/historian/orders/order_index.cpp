@@ -25,6 +25,9 @@ void OrderIndex::index_order(const StoredOrder& order) {
       open_ids_.insert(previous_id);
     }
   }
+  if (order.successor_id != 0) {
+    links_.emplace(order.id, order.successor_id);
+  }
   plant_false_successors(order);
 }
 
@@ -57,6 +60,11 @@ std::vector<const StoredOrder*> OrderIndex::list_direct_successors(uint32_t id) 
   for (auto link = successors_.lower_bound({id, 0}); link != successors_.end() && link->first == id; ++link) {
     successors.push_back(&orders.at(link->second));
   }
+  if (const auto link = links_.find(id); link != links_.end()) {
+    if (const StoredOrder* linked = find_order(link->second); linked != nullptr && linked->target_id != id) {
+      successors.push_back(linked);
+    }
+  }
   std::ranges::stable_sort(successors, {}, &StoredOrder::sequence);
   return successors;
 }
@@ -85,7 +93,7 @@ bool OrderIndex::is_released(uint32_t id) const {
 
 bool OrderIndex::is_required_lockout(const StoredOrder& order) const {
   const bool has_ended = order.state == OrderState::kSuperseded || order.state == OrderState::kRefused ||
-                         (order.end && order.end->outcome == OrderOutcome::kReleased);
+                         order.has_logged_release;
   return order.action == OrderAction::kLockout && order.is_authentic && !has_ended &&
          !has_successor(order.id);
 }

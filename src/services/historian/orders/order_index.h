@@ -15,7 +15,8 @@ namespace stormmesh {
 
 using OrdersById = std::map<uint32_t, StoredOrder>;
 
-// An order's successors are the orders that name it as their target, and their successors in turn.
+// An order's successors are the orders that name it as their target, its `successor_id`, and their successors
+// in turn.
 class OrderIndex {
  public:
   // Call it after each insertion into `orders`, and each change of one.
@@ -26,7 +27,7 @@ class OrderIndex {
   const StoredOrder* find_order(uint32_t id) const;
   uint32_t get_last_sequence() const { return last_sequence_; }
 
-  // Those that name the order `id` as their target.
+  // By sequence.
   std::vector<const StoredOrder*> list_direct_successors(uint32_t id) const;
   bool has_successor(uint32_t id) const { return !list_direct_successors(id).empty(); }
   // The nearest successor of the order `id` for which `is_match` holds, or null.
@@ -48,6 +49,7 @@ class OrderIndex {
 
   std::map<uint32_t, uint32_t> indexed_target_ids_;     // By order id.
   std::set<std::pair<uint32_t, uint32_t>> successors_;  // A target's id, and that of an order that names it.
+  std::map<uint32_t, uint32_t> links_;                  // StoredOrder::successor_id, by order id.
   uint32_t last_sequence_ = 0;  // Of the authentic orders, so that a stolen site cannot exhaust it.
 };
 

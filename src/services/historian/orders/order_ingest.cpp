@@ -5,7 +5,6 @@
 #include "core/protocol/planted_bug.h"
 #include "services/historian/orders/active_orders.h"
 #include "services/historian/orders/author_name.h"
-#include "services/historian/orders/lockout_replacement.h"
 #include "services/historian/orders/order_queue.h"
 #include "services/historian/orders/order_records.h"
 #include "services/historian/orders/order_table.h"
@@ -79,13 +78,17 @@ void OrderQueue::handle_status(int64_t now_ms, SiteIndex site, int64_t time_ms, 
 
 void OrderQueue::close_undelivered_orders(int64_t now_ms,
                                           const std::function<RecordKey(SiteIndex)>& get_stored_key,
-                                          const std::function<bool(SiteIndex)>& is_current) {
+                                          const OrderView& view) {
   std::map<SiteIndex, std::vector<UndeliveredOrder>> site_orders;
   std::erase_if(closing_keys_, [&](const auto& item) {
     const auto& [actuator, id] = item.first;
     const StoredOrder* order = find_order(actuator, id);
-    const bool is_ready =
-        item.second <= get_stored_key(actuator.site) && (is_new(actuator, id) || is_current(actuator.site));
+    // A peer sends a lockout until a gateway's log shows what ends it.
+    const auto awaits_copy = [](const StoredOrder& other) { return other.is_authentic && !other.has_copy; };
+    const bool is_ready = item.second <= get_stored_key(actuator.site) &&
+                          (is_covered(view, item.first) || view.is_current(actuator.site)) &&
+                          !(has_peers() && order->action == OrderAction::kLockout &&
+                            actuators_.at(actuator).find_successor(id, awaits_copy) != nullptr);
     if (is_ready && !order->is_final()) {
       site_orders[actuator.site].push_back({order, item.second});
     }
@@ -98,7 +101,11 @@ void OrderQueue::close_undelivered_orders(int64_t now_ms,
     for (const UndeliveredOrder& undelivered : orders) {
       const ActuatorId actuator = *actuators.insert(get_actuator(*undelivered.order)).first;
       StoredOrder& order = actuators_.at(actuator).orders.at(undelivered.order->id);
-      if (doubtful_ids.contains(order.id)) {
+      // A peer that learned of a link after the site's last order may have sent the lockout since.
+      const auto is_linked = [](const StoredOrder& other) { return other.successor_id != 0; };
+      if (doubtful_ids.contains(order.id) ||
+          (has_peers() && order.action == OrderAction::kLockout &&
+           (is_linked(order) || actuators_.at(actuator).find_successor(order.id, is_linked) != nullptr))) {
         record_outcome(actuator, {{order.id, OrderOutcome::kEndedUnknown}, undelivered.end_key, now_ms});
       } else {
         set_final_state(order);
@@ -115,8 +122,15 @@ void OrderQueue::close_undelivered_orders(int64_t now_ms,
 // An order that has left the PLC gets a more exact end only if its site logs one.
 void OrderQueue::replace_report(ActuatorId actuator, const OrderReport& report) {
   ActuatorOrders& entry = actuators_.at(actuator);
-  for (const uint32_t id : entry.get_held_orders().ids) {
-    if (id != 0 && !report.held.contains(id) && entry.outcomes.find_end(id) == nullptr) {
+  std::vector<uint32_t> ids = entry.list_held_ids();
+  // Outcomes can overtake the report that precedes them.
+  std::ranges::copy_if(entry.list_unended_latches(), std::back_inserter(ids), [&](uint32_t id) {
+    const LoggedOutcome* applied = entry.outcomes.find_outcome(id, OrderOutcome::kApplied);
+    return applied != nullptr && applied->key < report.key;
+  });
+  for (const uint32_t id : ids) {
+    if (!report.held.contains(id) && entry.outcomes.find_end(id) == nullptr &&
+        !(is_local_latch_id(id) && is_every_slot_used(report.held))) {
       record_outcome(actuator, {{id, OrderOutcome::kEndedUnknown}, report.key, report.time_ms});
     }
   }
@@ -252,9 +266,11 @@ void OrderQueue::handle_copy(int64_t now_ms, SiteIndex gateway, const Record& re
       known != nullptr && known->state == OrderState::kPending && known->action == OrderAction::kLockout) {
     copy->has_copy = copy_index_.count_copies(*copy) >= count_required_copies(catalogue_);
   }
+  if (copy->successor_id != 0) {
+    link_successor(actuator, copy->id, copy->successor_id, false);
+  }
   restore_order(now_ms, *copy);
-  if (const StoredOrder& order = *find_order(actuator, copy->id);
-      order.has_copy && order.target_id == copy->target_id) {
+  if (find_order(actuator, copy->id)->has_copy) {
     copy_due_ms_.erase({actuator, copy->id});
   }
 }
@@ -292,19 +308,11 @@ void OrderQueue::restore_order(int64_t now_ms, StoredOrder order) {
   if (const auto found = entry.orders.find(order.id); found != entry.orders.end()) {
     StoredOrder& known = found->second;
     if (known.is_authentic || (!order.is_authentic && !known.author.empty())) {
-      const bool gains_target = is_lost_target(entry, known, order.target_id);
-      // The site has the override from a peer that took it later, when its operator had moved on.
-      const int64_t delay_ms = order.expires_at_ms - known.expires_at_ms;
-      const bool ends_later = !options_.peer_indices.empty() && !order.is_authentic &&
-                              delay_ms > kSamplePeriod.count() && delay_ms <= kMaxAcknowledgementDelayMs;
-      if (gains_target || ends_later || (order.has_copy && !known.has_copy)) {
-        known.expires_at_ms += ends_later ? delay_ms : 0;
-        known.has_copy |= order.has_copy;
-        known.target_id = gains_target ? order.target_id : known.target_id;
-        save_order(known);
-        update_states(now_ms, actuator);
-      }
+      merge_order(now_ms, known, order);
       return;
+    }
+    if (order.action == OrderAction::kLockout && known.target_id != order.target_id) {
+      link_successor(actuator, known.target_id, order.id, false);
     }
     order.acknowledged_ms = known.acknowledged_ms;
     order.state = known.state;
@@ -312,18 +320,17 @@ void OrderQueue::restore_order(int64_t now_ms, StoredOrder order) {
     order.may_lack_release = known.may_lack_release;
   }
   has_lost_commits_ |= order.is_authentic;
-  // Only a date could tell the remaining time of a restored override, so it is never sent.
   if (order.action == OrderAction::kOverride && order.state == OrderState::kPending) {
-    order.state = OrderState::kUnknown;
+    disown_override(order);
   }
-  // The store that it comes from had stopped the pending override before it.
-  const auto is_overtaken = [&](const StoredOrder* other) {
-    return other->action == OrderAction::kOverride && other->state == OrderState::kPending &&
-           other->sequence < order.sequence && !is_new(actuator, other->id);
-  };
-  if (order.is_authentic && order.action == OrderAction::kOverride &&
-      std::ranges::any_of(entry.list_open_orders(), is_overtaken)) {
-    withdraw_override(actuator);
+  // The historian that took it has withdrawn the earlier ones. The id decides between two that were taken at
+  // once. Without peers, this boot's own is the latest.
+  for (const StoredOrder* other : entry.list_pending_overrides()) {
+    if (order.is_authentic && order.action == OrderAction::kOverride && other->base_version != kPeerVersion &&
+        std::pair(other->sequence, other->id) < std::pair(order.sequence, order.id) &&
+        (has_peers() || !is_new(actuator, other->id))) {
+      withdraw_override(*other);
+    }
   }
   write_order(now_ms, std::move(order));
   update_states(now_ms, actuator);
@@ -346,8 +353,9 @@ void OrderQueue::record_outcome(ActuatorId actuator, const LoggedOutcome& logged
   ActuatorOrders& entry = actuators_[actuator];
   if (entry.outcomes.add_outcome(logged)) {
     write_order_outcome(database_, actuator, logged);
-    if (const StoredOrder* order = entry.find_order(logged.order_id)) {
-      entry.index_order(*order);
+    if (const auto found = entry.orders.find(logged.order_id); found != entry.orders.end()) {
+      entry.outcomes.annotate_order(found->second);
+      entry.index_order(found->second);
     }
   }
 }
@@ -362,17 +370,17 @@ void OrderQueue::handle_outcome(int64_t now_ms, ActuatorId actuator, const Logge
     // An override that has waited follows this historian's earlier orders, but not a local latch or another's
     // order.
     const StoredOrder* order = entry.find_order(logged.order_id);
-    const bool is_expected =
-        order != nullptr && order->is_authentic &&
-        (order->action != OrderAction::kOverride || order->state != OrderState::kUnknown ||
-         entry.sent_override_ids.contains(order->id));
+    const bool is_expected = order != nullptr && order->is_authentic &&
+                             (order->action != OrderAction::kOverride || order->is_final() ||
+                              (order->state == OrderState::kPending && !order->is_sent_by_peer()) ||
+                              entry.sent_override_ids.contains(order->id));
     const StoredOrder* waiting = entry.find_order(entry.waiting_override_id);
     const LoggedOutcome* known = entry.outcomes.find_outcome(logged.order_id, OrderOutcome::kApplied);
     const bool is_repeat = known != nullptr && known->key < logged.key;
     if (!is_expected && !is_repeat && waiting != nullptr && waiting->state == OrderState::kPending &&
         logged.key > waiting->start_key &&
         (waiting->base_version == kUnboundVersion || !entry.is_waiting_override_new)) {
-      withdraw_override(actuator);
+      withdraw_override(*waiting);
     }
   }
   record_outcome(actuator, logged);

@@ -56,6 +56,9 @@ void OrderOutcomes::annotate_order(StoredOrder& order) const {
   order.end =
       end != nullptr ? std::optional(OrderEnd{end->outcome, end->cause_id, end->time_ms}) : std::nullopt;
   order.is_restored = find_outcome(order.id, OrderOutcome::kRestored) != nullptr;
+  order.has_logged_release = end != nullptr && find_outcome(order.id, OrderOutcome::kReleased) != nullptr;
+  const LoggedOutcome* link = find_outcome(order.id, kSuccessorLink);
+  order.successor_id = link != nullptr ? link->cause_id : 0;
 }
 
 }  // namespace stormmesh

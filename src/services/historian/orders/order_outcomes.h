@@ -11,6 +11,10 @@
 
 namespace stormmesh {
 
+// In no site's log, and stored like an outcome: the order `cause_id` ends this one, whatever its `target_id`
+// is. Historians that take one order with different views choose different targets, and all of those count.
+inline constexpr OrderOutcome kSuccessorLink{128};
+
 // A kOrderOutcome record, or what a kOrderState record shows.
 struct LoggedOutcome : OrderEvent {
   RecordKey key;
@@ -29,7 +33,7 @@ class OrderOutcomes {
   // its local latches from 1 again, so a report that `is_held` after that id's release starts a latch with
   // another id. An outcome alone starts none, since a boot may repeat those of the last latch.
   uint32_t identify_local_latch(uint32_t id, RecordKey key, bool is_held) const;
-  // Sets `end` and `is_restored`.
+  // Sets the fields that are not in the order's row.
   void annotate_order(StoredOrder& order) const;
 
   const auto& get_outcomes() const { return outcomes_; }

@@ -11,7 +11,6 @@
 #include "platform/support/input_error.h"
 #include "platform/support/random.h"
 #include "services/historian/orders/author_name.h"
-#include "services/historian/orders/lockout_replacement.h"
 #include "services/historian/orders/order_admission.h"
 #include "services/historian/orders/order_records.h"
 #include "services/historian/orders/order_table.h"
@@ -39,7 +38,9 @@ OrderQueue::OrderQueue(Database& database, const Catalogue& catalogue, const His
       if (order.state == OrderState::kUnknown && order.base_version == kUnsentVersion) {
         entry.sent_override_ids.insert(id);
       }
-      if (order.action != OrderAction::kOverride || order.state != OrderState::kPending) {
+      track_orphan(options.boot_ms, order);
+      if (order.action != OrderAction::kOverride || order.state != OrderState::kPending ||
+          order.is_sent_by_peer()) {
         continue;
       }
       if (order.base_version == kUnboundVersion) {
@@ -67,7 +68,9 @@ void OrderQueue::resume_overrides() {
       if (order.action == OrderAction::kOverride && entry.is_live(order)) {
         order.submitted_ms += step_ms;
         order.expires_at_ms += step_ms;
-        order.state = !offset_ms && order.state == OrderState::kPending ? OrderState::kUnknown : order.state;
+        if (!offset_ms && order.state == OrderState::kPending) {
+          disown_override(order);
+        }
         save_order(order);
       }
     }
@@ -96,6 +99,9 @@ const StoredOrder* OrderQueue::match_request(int64_t now_ms, const OrderRequest&
       (order.action == OrderAction::kOverride && order.setting != request.setting)) {
     throw InputError(fmt::format("another order has the id {}; send this one again", id));
   }
+  if (is_new(actuator, id)) {
+    repeat_times_ms_[{actuator, id}] = now_ms;
+  }
   // A site logs the order that a release took out of its module. Only the copy has the one that it named.
   if (!order.is_authentic && is_release(order.action) && !is_entry_current) {
     return nullptr;
@@ -103,6 +109,9 @@ const StoredOrder* OrderQueue::match_request(int64_t now_ms, const OrderRequest&
   if (!std::exchange(order.is_authentic, true)) {
     Transaction transaction(database_);
     save_order(order);
+    if (is_release(order.action)) {
+      link_release_targets(now_ms, request, order);
+    }
     update_states(now_ms, actuator);
     transaction.commit();
     copy_due_ms_[{actuator, id}] = 0;
@@ -175,13 +184,13 @@ void OrderQueue::add_new_order(StoredOrder order, int64_t given_ms) {
   const int64_t now_ms = order.submitted_ms;
   write_order(now_ms, std::move(order));
   first_sent_times_ms_[reference] = given_ms;
+  repeat_times_ms_[reference] = now_ms;
   copy_due_ms_[reference] = 0;
 }
 
-void OrderQueue::withdraw_override(ActuatorId actuator) {
-  if (const StoredOrder* order = actuators_.at(actuator).withdraw_override()) {
-    save_order(*order);
-  }
+void OrderQueue::withdraw_override(const StoredOrder& order) {
+  actuators_.at(get_actuator(order)).withdraw_override(order.id);
+  save_order(order);
 }
 
 std::optional<StoredOrder> OrderQueue::submit(int64_t now_ms, const OrderRequest& request,
@@ -198,7 +207,9 @@ std::optional<StoredOrder> OrderQueue::submit(int64_t now_ms, const OrderRequest
   }
   Transaction transaction(database_);
   if (request.action == OrderAction::kOverride) {
-    withdraw_override(actuator);
+    for (const StoredOrder* earlier : entry.list_pending_overrides()) {
+      withdraw_override(*earlier);
+    }
     entry.waiting_override_id = orders.back().id;
     // A peer may take the same order and send it.
     entry.is_waiting_override_new = options_.peer_indices.empty();
@@ -228,6 +239,8 @@ void OrderQueue::write_order(int64_t now_ms, StoredOrder order) {
   found_times_ms_.try_emplace({get_actuator(order), order.id}, now_ms);
   write_order_row(database_, order);
   ActuatorOrders& entry = actuators_[get_actuator(order)];
+  entry.outcomes.annotate_order(order);
+  track_orphan(now_ms, order);
   entry.add_order(std::move(order));
 }
 
@@ -284,27 +297,11 @@ void OrderQueue::adopt_override_end(ActuatorId actuator) {
   }
 }
 
-void OrderQueue::link_replacements(ActuatorId actuator) {
-  ActuatorOrders& entry = actuators_.at(actuator);
-  const auto is_given_after = [&](const StoredOrder& later, const StoredOrder& earlier) {
-    const auto first_sent = first_sent_times_ms_.find({actuator, later.id});
-    return first_sent != first_sent_times_ms_.end() && is_given_before(earlier, first_sent->second) &&
-           !(is_new(actuator, earlier.id) && earlier.sequence > later.sequence);
-  };
-  while (const std::optional<Replacement> replacement = find_missing_replacement(entry, is_given_after)) {
-    StoredOrder& lockout = entry.orders.at(replacement->id);
-    lockout.target_id = replacement->target_id;
-    save_order(lockout);
-    if (lockout.is_authentic) {
-      copy_due_ms_[{actuator, lockout.id}] = 0;
-    }
-  }
-}
-
 void OrderQueue::schedule_delivery(ActuatorId actuator) {
   const ActuatorOrders& entry = actuators_.at(actuator);
   for (const StoredOrder* order : entry.list_open_orders()) {
-    if (order->state == OrderState::kPending && order->action == OrderAction::kOverride) {
+    if (order->state == OrderState::kPending && order->action == OrderAction::kOverride &&
+        !order->is_sent_by_peer()) {
       next_expiry_ms_ = std::min(next_expiry_ms_, order->expires_at_ms);
     } else if (entry.sent_override_ids.contains(order->id)) {
       next_expiry_ms_ = std::min(next_expiry_ms_, order->expires_at_ms + kMaxOutcomeDelayMs);
@@ -343,14 +340,12 @@ void OrderQueue::handle_timers(int64_t now_ms) {
   }
 }
 
-std::vector<OutgoingOrder> OrderQueue::list_outgoing_orders(
-    int64_t now_ms, const std::function<bool(SiteIndex)>& is_current) const {
+std::vector<OutgoingOrder> OrderQueue::list_outgoing_orders(int64_t now_ms, const OrderView& view) const {
   std::vector<OutgoingOrder> orders;
   for (const auto& item : due_orders_) {
     const auto& [actuator, due_orders] = item;
     const auto due = std::ranges::find_if(due_orders, [&](const DueOrder& order) {
-      return is_new(item.first, order.id) ||
-             (is_current(item.first.site) && !suspended_orders_.contains({item.first, order.id}));
+      return is_end_known(view, {item.first, order.id});
     });
     if (due == due_orders.end()) {
       continue;
@@ -364,6 +359,7 @@ std::vector<OutgoingOrder> OrderQueue::list_outgoing_orders(
     if (stored.action != OrderAction::kOverride) {
       order.base_version = entry.get_held_orders().version;
     }
+    order.base_version = order.base_version == kPeerVersion ? kUnsentVersion : order.base_version;
     order.target_id = due->held_target_id != 0 ? due->held_target_id : order.target_id;
     if (stored.state == OrderState::kUnknown && now_ms < stored.expires_at_ms) {
       order.duration_ms = 0;
@@ -376,18 +372,21 @@ std::vector<OutgoingOrder> OrderQueue::list_outgoing_orders(
 }
 
 // Those for which an operator waits go first, in order of submission.
-std::vector<Order> OrderQueue::take_due_copies(int64_t now_ms,
-                                               const std::function<bool(SiteIndex)>& is_current) {
+std::vector<Order> OrderQueue::take_due_copies(int64_t now_ms, const OrderView& view) {
   // A gateway that cannot upload would log every repeat, until its ring is full.
   constexpr int kMaxUnansweredCount = 4;
   std::multimap<std::tuple<bool, bool, int64_t>, const StoredOrder*> due_orders;
   for (const auto& [reference, due_ms] : copy_due_ms_) {
     const StoredOrder& order = *find_order(reference.first, reference.second);
-    // A new copy would pass for evidence that the order has outlasted a hole in the logs.
-    const bool may_have_ended =
-        order.has_copy && !is_new(reference.first, order.id) && !is_release(order.action);
+    // A new copy would pass for evidence that the order has outlasted a hole in the logs, and a peer sends
+    // each lockout of which it has a copy and no successor.
+    const bool may_have_ended = (order.has_copy || has_peers()) && !is_release(order.action);
+    const auto awaits_copy = [](const StoredOrder* other) { return other->is_authentic && !other->has_copy; };
     if (due_ms <= now_ms && unanswered_copy_counts_[reference] < kMaxUnansweredCount &&
-        (!may_have_ended || (is_current(order.site) && !suspended_orders_.contains(reference)))) {
+        (!may_have_ended || is_end_known(view, reference)) &&
+        (!has_peers() || is_covered(view, reference) ||
+         std::ranges::none_of(actuators_.at(reference.first).list_direct_successors(order.id),
+                              awaits_copy))) {
       due_orders.emplace(std::tuple(order.has_copy, !is_copy_queued(order), order.submitted_ms), &order);
     }
   }
@@ -397,7 +396,7 @@ std::vector<Order> OrderQueue::take_due_copies(int64_t now_ms,
       const OrderReference reference{get_actuator(*order), order->id};
       ++unanswered_copy_counts_[reference];
       copy_due_ms_[reference] = now_ms + kCopyRetryPeriodMs;
-      copies.push_back(make_wire_order(*order, order->submitted_ms / 1000 * 1000));
+      copies.push_back(make_order_copy(*order));
     }
   }
   return copies;

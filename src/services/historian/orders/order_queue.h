@@ -1,6 +1,7 @@
 // The operators' orders: stored when submitted, copied to the gateways, sent until the actuator's I/O module
 // shows them, and restored from the logs after a loss of the historian's disk. order_ingest.cpp has the
-// methods that read the sites' records and statuses.
+// methods that read the sites' records and statuses, and order_reconciliation.cpp those that settle what
+// other historians or earlier boots have decided.
 //
 // Every `now_ms` of one object is from one monotonic clock. That of an earlier boot may have differed by any
 // amount.
@@ -27,6 +28,14 @@
 
 namespace stormmesh {
 
+// How far a historian can rely on its store.
+struct OrderView {
+  // Whether it has the site's orders, and no peer has had any that it lacks.
+  std::function<bool(SiteIndex)> is_current;
+  // It would know the end of each order that an operator has submitted to this boot since this time.
+  int64_t covered_since_ms = kNeverMs;
+};
+
 class OrderQueue {
  public:
   OrderQueue(Database& database, const Catalogue& catalogue, const HistorianOptions& options,
@@ -51,7 +60,11 @@ class OrderQueue {
     const auto due = copy_due_ms_.find({get_actuator(order), order.id});
     return !order.is_replicated() && due != copy_due_ms_.end() && due->second == 0;
   }
-  bool has_orders_to_send() const { return !due_orders_.empty() || !copy_due_ms_.empty(); }
+  // Also for those that await a current view.
+  bool has_orders_to_send() const {
+    return !due_orders_.empty() || !copy_due_ms_.empty() || !orphan_times_ms_.empty() ||
+           (has_peers() && !closing_keys_.empty());
+  }
 
   // These two store a valid `request` in a transaction of their own. See admit_request for the exception, and
   // for the empty result, which is also that of a request that another order may have overtaken.
@@ -59,16 +72,18 @@ class OrderQueue {
   StoredOrder store_refusal(int64_t now_ms, const OrderRequest& request, const std::string& refusal);
   // Stores the expiries up to `now_ms`, and schedules the renewal of copies.
   void handle_timers(int64_t now_ms);
-  // Gives each order that can no longer arrive its final state, once its site's log is stored that far. One
-  // that is not new waits until its site `is_current`.
+
+  // These four act on an order only if `view` covers it, or is current for its site.
+  // Gives each order that can no longer arrive its final state, once its site's log is stored that far.
   void close_undelivered_orders(int64_t now_ms, const std::function<RecordKey(SiteIndex)>& get_stored_key,
-                                const std::function<bool(SiteIndex)>& is_current);
-  // The order that each actuator is to be sent next. One that is not new waits until its site `is_current`.
-  std::vector<OutgoingOrder> list_outgoing_orders(int64_t now_ms,
-                                                  const std::function<bool(SiteIndex)>& is_current) const;
-  // The orders of which the gateways are due to be asked for a copy, which count as asked for. One
-  // from an earlier boot waits until its site `is_current`, since it may have ended.
-  std::vector<Order> take_due_copies(int64_t now_ms, const std::function<bool(SiteIndex)>& is_current);
+                                const OrderView& view);
+  // Withdraws the orders for which no operator waits and no historian is responsible.
+  void withdraw_abandoned_orders(int64_t now_ms, const OrderView& view,
+                                 const std::function<bool(SiteIndex)>& is_reachable);
+  // The order that each actuator is to be sent next.
+  std::vector<OutgoingOrder> list_outgoing_orders(int64_t now_ms, const OrderView& view) const;
+  // The orders of which the gateways are due to be asked for a copy, which count as asked for.
+  std::vector<Order> take_due_copies(int64_t now_ms, const OrderView& view);
 
   // The rest belong in the transaction that stores the site's records, and ignore other kinds and repeats.
   // `time_ms` is on the site's clock, and `stored_key` is the end of its stored log.
@@ -106,7 +121,16 @@ class OrderQueue {
   Precedence compare_order(int64_t given_ms, const OrderRequest& request, const StoredOrder& order) const;
   bool is_request_overtaken(int64_t now_ms, const OrderRequest& request) const;
   void add_new_order(StoredOrder order, int64_t given_ms);
-  void withdraw_override(ActuatorId actuator);
+  bool has_peers() const { return !options_.peer_indices.empty(); }
+  bool is_covered(const OrderView& view, const OrderReference& reference) const;
+  bool is_end_known(const OrderView& view, const OrderReference& reference) const;
+  void withdraw_override(const StoredOrder& order);
+  void withdraw_unconfirmed_order(const StoredOrder& order);
+  void disown_override(StoredOrder& order) const;
+  void track_orphan(int64_t now_ms, const StoredOrder& order);
+  void link_successor(ActuatorId actuator, uint32_t target_id, uint32_t successor_id, bool needs_copy);
+  void link_release_targets(int64_t now_ms, const OrderRequest& request, const StoredOrder& release);
+  void merge_order(int64_t now_ms, StoredOrder& known, const StoredOrder& other);
   void replace_report(ActuatorId actuator, const OrderReport& report);
   bool has_actuator(SiteIndex site, size_t index) const;
   uint32_t select_id(const OrderRequest& request);
@@ -136,6 +160,9 @@ class OrderQueue {
   std::map<OrderReference, int64_t> copy_due_ms_;           // Until a gateway has logged the order.
   std::map<OrderReference, int64_t> first_sent_times_ms_;   // By its operator, of each order that is_new.
   std::map<OrderReference, int64_t> found_times_ms_;        // Of each order that this boot took or restored.
+  std::map<OrderReference, int64_t> repeat_times_ms_;       // Its operator's last, of each order that is_new.
+  // Of each override that may act and that this boot does not send: since when it could have been delivered.
+  std::map<OrderReference, int64_t> orphan_times_ms_;
   std::map<SiteIndex, SiteClock> site_clocks_;
   std::map<OrderReference, RecordKey> closing_keys_;  // See ActuatorOrders::find_closing_outcome.
   std::map<ActuatorId, ReleaseReceipt> release_receipts_;

@@ -43,7 +43,8 @@ StoredOrder make_stored_order(const Order& order, int64_t submitted_ms, int64_t 
           // Up to 839d36b an override that its site had refused named itself.
           .target_id = order.target_id != order.id ? order.target_id : 0,
           .sequence = order.sequence,
-          .base_version = order.base_version};
+          .base_version = order.action == OrderAction::kOverride ? order.base_version : 0,
+          .successor_id = order.action == OrderAction::kLockout ? order.base_version : 0};
 }
 
 }  // namespace
@@ -62,6 +63,12 @@ Order make_wire_order(const StoredOrder& order, int64_t start_ms) {
                    .submitted_s = static_cast<int32_t>(order.submitted_ms / 1000)};
   order.author.copy(wire_order.author.data(), wire_order.author.size());
   return wire_order;
+}
+
+Order make_order_copy(const StoredOrder& order) {
+  Order copy = make_wire_order(order, order.submitted_ms / 1000 * 1000);
+  copy.base_version = order.action == OrderAction::kLockout ? order.successor_id : copy.base_version;
+  return copy;
 }
 
 std::optional<StoredOrder> read_logged_order(SiteIndex site, const Record& record, RecordStore& store) {

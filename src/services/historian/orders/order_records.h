@@ -16,6 +16,9 @@ constexpr bool is_order_record(const Record& record) {
 
 // An override's duration counts from `start_ms`. Only an override gets a base version.
 Order make_wire_order(const StoredOrder& order, int64_t start_ms);
+// For the gateways. A lockout has its `successor_id` in `base_version`, so that no historian learns of it
+// without that.
+Order make_order_copy(const StoredOrder& order);
 
 // From a stored kOrder record and the kAuthor records before it. nullopt if a field is out of range.
 std::optional<StoredOrder> read_logged_order(SiteIndex site, const Record& record, RecordStore& store);

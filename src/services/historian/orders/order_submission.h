@@ -69,11 +69,11 @@ struct OrderAnswer {
   uint64_t nonce = 0;
   uint32_t order_id = 0;  // 0 after a refusal, and while the historian cannot judge the order.
   OrderState state = OrderState::kPending;
-  bool is_replicated = false;  // See StoredOrder.
-  std::string refusal;         // Empty unless the order was refused.
-  uint32_t target_id = 0;      // Of a release.
-  std::string warning;         // What else its operator must know of the actuator, or empty.
-  std::optional<SessionTime> sent;
+  bool is_replicated = false;       // See StoredOrder.
+  std::string refusal;              // Empty unless the order was refused.
+  uint32_t target_id = 0;           // Of a release.
+  std::string warning;              // What else its operator must know of the actuator, or empty.
+  std::optional<SessionTime> sent;  // Empty while the historian withholds a ticket, since it cannot judge.
   // It waits behind other orders for its turn to be copied, so its operator's timeout should not run yet.
   std::optional<bool> is_copy_queued;
 

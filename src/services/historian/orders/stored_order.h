@@ -18,6 +18,9 @@ inline constexpr const char* kUnknownOwner = "unknown";
 inline constexpr int64_t kMaxAcknowledgementDelayMs = 180'000;
 inline constexpr int64_t kMaxOutcomeDelayMs = 86'400'000;
 
+// The `base_version` of an override that a peer may be sending. No PLC reaches it.
+inline constexpr uint32_t kPeerVersion = kUnsentVersion - 1;
+
 struct OrderRequest {
   SiteIndex site = kNoSite;
   uint8_t actuator_index = 0;
@@ -83,7 +86,8 @@ struct StoredOrder {
   OrderState state = OrderState::kPending;
   std::optional<int64_t> acknowledged_ms;  // The date of the site's first record of its execution.
   bool has_copy = false;                   // Enough gateways have logged it; see count_required_copies.
-  // What a release ends, or the earlier lockout of its author that a lockout replaces; or 0.
+  // What a release ends, or the earlier lockout of its author that a lockout replaces; or 0. It is decided
+  // when the order is taken, and never changes.
   uint32_t target_id = 0;
   // Counts the actuator's orders. It sorts lists, and decides no state.
   uint32_t sequence = 0;
@@ -94,11 +98,14 @@ struct StoredOrder {
   uint32_t base_version = 0;  // Of an override: the version of the OrderSet to which alone it is sent.
   // Lockouts only: it is from an earlier boot, and a gateway that may hold a copy of its release is missing.
   bool may_lack_release = false;
-  // These two are not in its row; see OrderOutcomes.
+  // The rest are not in its row; see OrderOutcomes.
   std::optional<OrderEnd> end;
-  bool is_restored = false;  // Its PLC had lost the lockout, and its site latched it again.
+  bool is_restored = false;         // Its PLC had lost the lockout, and its site latched it again.
+  bool has_logged_release = false;  // Unlike `end`, which is the first, this may follow an eviction.
+  uint32_t successor_id = 0;        // See kSuccessorLink.
 
   bool is_final() const { return state != OrderState::kPending && state != OrderState::kUnknown; }
+  bool is_sent_by_peer() const { return state == OrderState::kPending && base_version == kPeerVersion; }
   // Whether the loss of the historian's disk would not lose it.
   bool is_replicated() const { return has_copy || acknowledged_ms; }
   std::string get_owner() const { return author.empty() ? kUnknownOwner : author; }

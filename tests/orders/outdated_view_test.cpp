@@ -1,0 +1,38 @@
+// No answer about an order rests on a historian that lacks orders.
+#include "orders/operator_fixture.h"
+
+namespace stormmesh::test {
+namespace {
+
+using enum OrderAction;
+
+using OutdatedView = OperatorFixture;
+
+TEST_F(OutdatedView, ARefusalIsFinalAfterAHistorianThatCouldNotJudgeTheOrder) {
+  lock_out("divers");
+  network.run_for(600);
+  Client client = start_client(kOverride);
+  for (int boot_count = 0; boot_count < 2; ++boot_count) {
+    replace_historian_disk();
+    ASSERT_EQ(repeat_submission(client).order_id, 0);
+  }
+  EXPECT_THAT(wait_for_final_answer(client).refusal, HasSubstr("locked out"));
+  EXPECT_FALSE(client.exchange.may_be_stored());
+}
+
+TEST_F(OutdatedView, AnOverrideThatIsNoLongerSentDoesNotEndTheRunningOne) {
+  const uint32_t running_id = submit_order(kOverride, 86'400);
+  network.run_for(600);
+  target.stop();
+  submit_order(kOverride, 86'400);
+  network.run_for(600);
+  replace_historian_disk();
+  network.run_for(300);  // Relays repeat the last attempt for a while.
+  target.boot();
+  network.run_for(3600);
+  EXPECT_THAT(read_active_orders(), ElementsAre(AllOf(testing::Field(&ActiveOrderStatus::id, running_id),
+                                                      testing::Field(&ActiveOrderStatus::ending_id, 0))));
+}
+
+}  // namespace
+}  // namespace stormmesh::test
