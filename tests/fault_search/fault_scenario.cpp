@@ -432,6 +432,21 @@ std::string draw_islands(const City& city, Random& random) {
   return text;
 }
 
+// Few sites at a time, so that their neighbours go on controlling.
+std::string draw_plc_outages(const City& city, Random& random) {
+  std::string text;
+  for (uint32_t count = 4 + random.draw_index(12); count > 0; --count) {
+    const bool is_outage = random.draw_bool(0.6);
+    const double duration_s = 30 + random.draw_index(random.draw_bool(0.5) ? 300 : 3600);
+    const double start_s = 60 + random.draw_index(kLastFaultEndS - duration_s - 60);
+    text += draw_fault(
+        city, is_outage ? FaultKind::kPlcOutage : FaultKind::kPlcInvalidLevel, start_s, duration_s, random,
+        fmt::format("sites = [\"{}\"]\n", city.sites[random.draw_index(city.sites.size())].name));
+    text += is_outage ? "" : "value = 1\n";
+  }
+  return text;
+}
+
 }  // namespace
 
 City load_fault_scenario(const CityTexts& texts) {
@@ -455,6 +470,8 @@ CityTexts make_fault_scenario(uint64_t seed, FaultMix mix, const std::string& fa
   } else if (mix == FaultMix::kPlcPrograms) {
     texts.scenario_toml += draw_plc_program_faults(kLastFaultEndS, random);
     texts.scenario_toml += draw_orders(city, random);
+  } else if (mix == FaultMix::kPlcOutages) {
+    texts.scenario_toml += draw_plc_outages(city, random);
   } else if (mix == FaultMix::kSteadyRain) {
     texts.rain_csv = format_steady_rain(city.model);
   } else if (mix == FaultMix::kIslands) {

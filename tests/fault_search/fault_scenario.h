@@ -18,9 +18,10 @@ enum class FaultMix : uint8_t {
   // The same sequence of disk losses, while the gateways' disks are full and their replicas overwrite
   // themselves.
   kFullGateways,
-  kDevices,      // Imperfect meters and PLCs, and their faults, which no other mix has.
+  kDevices,      // Imperfect meters and PLCs, and their faults.
   kEpochs,       // Sites without a boot counter lose their disks while the historian has faults.
   kPlcPrograms,  // PLCs that restart, lose commands or show invalid levels.
+  kPlcOutages,   // Single sites get no valid level for up to an hour, while their controllers run.
   kRainGauges,   // kBroad, and rain gauges that die, block and miscount.
   kShortCells,   // kRainGauges, under cells that revoke permits for minutes.
   kSteadyRain,   // No fault, and rain that must revoke every permit for half an hour.

@@ -20,6 +20,7 @@
 #include "fault_search/plc_program_mix.h"
 #include "fault_search/rain_gauge_mix.h"
 #include "fault_search/recovery.h"
+#include "fault_search/sample_age_checker.h"
 #include "fault_search/showers.h"
 #include "platform/support/file.h"
 #include "platform/support/process_jobs.h"
@@ -94,11 +95,14 @@ SeedResult run_scenario(const City& city, FaultMix mix, const std::filesystem::p
       observer.read_historian(time_ms);
     }
   };
-  Simulation simulation(city, options);
+  const std::shared_ptr<const Commissioning> commissioning = commission_for_policy(city, options.policy);
+  Simulation simulation(city, options, commissioning);
+  SampleAgeChecker sample_ages(city, commissioning->sites);
   RecoveryChecker recovery(convert_to_ms(city.model.options.duration_s));
   while (!simulation.is_finished()) {
     simulation.step();
     recovery.record_period(simulation);
+    sample_ages.record_period(simulation);
     model.record_period(simulation.get_plant());
   }
   const RunSummary summary = simulation.finish();
@@ -146,6 +150,7 @@ SeedResult run_scenario(const City& city, FaultMix mix, const std::filesystem::p
   if (!models_field_devices(city.scenario)) {
     add_failures("rain gauges", list_rain_violations(city, directory));
   }
+  add_failures("stale samples", sample_ages.get_violations());
   add_failures("logs not drained", summary.undrained_sites);
   add_failures("not back on the mesh", recovery.list_unrecovered_sites());
   return result;
@@ -319,6 +324,9 @@ int main(int argc, char** argv) {
   app.add_flag_callback(
       "--plc-programs", [&] { options.mix = stormmesh::test::FaultMix::kPlcPrograms; },
       "PLCs that restart, lose commands or show invalid levels");
+  app.add_flag_callback(
+      "--plc-outages", [&] { options.mix = stormmesh::test::FaultMix::kPlcOutages; },
+      "Single sites get no valid level for up to an hour, while their controllers run");
   app.add_flag_callback(
       "--rain-gauges", [&] { options.mix = stormmesh::test::FaultMix::kRainGauges; },
       "Faults of any kind, and rain gauges that die, block and miscount");

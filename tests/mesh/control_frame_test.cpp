@@ -40,7 +40,8 @@ FrameDownstreamState draw_downstream_state(Random& random) {
 FrameReport draw_report(Random& random) {
   FrameReport report{.has_alert = random.draw_bool(0.5),
                      .storm_site_count = static_cast<uint8_t>(random.draw_index(kMaxStormSiteCount + 1)),
-                     .has_acknowledgement = random.draw_bool(0.5)};
+                     .has_acknowledgement = random.draw_bool(0.5),
+                     .age = (1 + random.draw_index(kMaxReportAge / kSamplePeriod)) * kSamplePeriod};
   const auto draw_flow = [&] {
     return decode_flow(static_cast<FlowCode>(random.draw_index(encode_flow(kMaxCodedFlowM3s))));
   };

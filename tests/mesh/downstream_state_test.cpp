@@ -65,6 +65,37 @@ TEST_F(DownstreamStateP1, RelayThatKeepsSendingDoesNotKeepADeadOwnersDownstreamS
   EXPECT_FALSE(get_upper_view().has_downstream_state);
 }
 
+TEST_F(DownstreamStateP1, RelayWithoutValidSampleEndsDownstreamStateAndResumesIt) {
+  get_site(kRelay).publication.pressure = 190;
+  network_.run_for(30'000);
+  get_site(kRelay).has_valid_sample = false;
+  const SampleTag last_tag = make_sample_tag(network_.get_time_ms() - 1);
+  network_.run_for(45'000);
+  EXPECT_EQ(get_upper_view().pressure, 190);
+  EXPECT_EQ(get_upper_view().downstream_state_tag, last_tag);
+  network_.run_for(15'000);
+  EXPECT_FALSE(get_upper_view().has_downstream_state);
+  get_site(kRelay).has_valid_sample = true;
+  network_.run_for(30'000);
+  EXPECT_EQ(get_upper_view().pressure, 190);
+}
+
+TEST_F(DownstreamStateP1, ReportExpiresWithItsSampleAndIsNotRepeated) {
+  get_site(kLowerGate).demand_mlps = 3000;
+  get_site(kInlet).publication.urgency = Urgency::kStorm;
+  network_.run_for(2 * kMinuteMs);
+  ASSERT_TRUE(get_site(kInlet).view.has_live_neighbour);
+  get_site(kLowerGate).has_valid_sample = false;
+  network_.run_for(65'000);
+  for (int count = 0; count < 60; ++count) {
+    ASSERT_FALSE(get_site(kInlet).view.has_live_neighbour) << count;
+    network_.run_for(10'000);
+  }
+  get_site(kLowerGate).has_valid_sample = true;
+  network_.run_for(30'000);
+  EXPECT_TRUE(get_site(kInlet).view.has_live_neighbour);
+}
+
 TEST_F(DownstreamStateP1, FramesThatWaitedThroughAPauseAreNotFresh) {
   get_site(kUpperGate).is_paused = true;
   network_.run_for(30'000);

@@ -43,7 +43,9 @@ void TestNetwork::run_step() {
   for (size_t index = 0; index < sites_.size(); ++index) {
     Site& site = sites_[index];
     if (site.mesh && !site.is_paused) {
-      if (now_ms_ % kSamplePeriod.count() == 0) {
+      if (!site.has_valid_sample) {
+        site.last_fault_ms_ = now_ms_;
+      } else if (now_ms_ % kSamplePeriod.count() == 0) {
         handle_sample(index);
       }
       transmit(index);

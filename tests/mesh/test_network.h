@@ -32,6 +32,7 @@ class TestNetwork {
     uint32_t min_ceiling_mlps = 0;  // What the gate reports that it may still release.
     int32_t drift_ppm = 0;          // From the next boot.
     bool has_wake_cause = true;
+    bool has_valid_sample = true;
     bool is_paused = false;
     bool is_deaf = false;
     bool is_mute = false;

@@ -38,9 +38,12 @@ class SampleFilter {
       monitor_ = previous_monitor;
       return false;
     }
+    absorbed_ms_ = time_ms;
     schedule_reading(time_ms, depth_m);
     return true;
   }
+  // The time of the last reading that absorb_reading has checked and taken, or kNeverMs.
+  int64_t get_absorbed_ms() const { return absorbed_ms_; }
 
   // For a reading that was not absorbed. Returns whether it is plausible.
   bool check_reading(float depth_m) { return monitor_.check_reading(depth_m); }
@@ -78,6 +81,7 @@ class SampleFilter {
 
   int64_t next_reading_ms_ = kNeverMs;
   int64_t idle_end_ms_ = kNeverMs;
+  int64_t absorbed_ms_ = kNeverMs;
   float idle_low_m_ = 0;
   float idle_high_m_ = 0;
   float rest_high_m_ = -INFINITY;

@@ -132,6 +132,9 @@ class SiteLoop final : private Platform {
   std::optional<CycleResult> skip_idle_sample(const Sample& sample) {
     return controller_.skip_idle_sample(sample);
   }
+  void confirm_absorbed_sample(Instant sampled_at, int64_t true_time_ms) {
+    controller_.confirm_absorbed_sample(sampled_at, true_time_ms);
+  }
   const Controller& get_controller() const { return controller_; }
 
  private:

@@ -5,6 +5,7 @@
 // Fields go straight between the payload and their users, with no decoded copy of the whole frame.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cstddef>
@@ -29,6 +30,8 @@ inline constexpr FrameAge kSaturatedAge = kUnknownAge - 1;
 static_assert(Duration(kSaturatedAge) > kMaxDownstreamStateAge);
 
 inline constexpr uint8_t kMaxStormSiteCount = 31;
+// A report's age takes two bits, in sample periods. A site whose sample is older sends none.
+inline constexpr Duration kMaxReportAge = 4 * kSamplePeriod;
 
 // Bits of the first byte, which lets a receiver discard a frame without decoding it.
 inline constexpr uint8_t kUplinkFrameBit = 0x80;  // Never set in a control frame.
@@ -97,6 +100,8 @@ struct FrameReport {
   bool has_alert = false;        // The sender or a site upstream is above Urgency::kDryWeather.
   uint8_t storm_site_count = 0;  // Of those at Urgency::kStorm, up to kMaxStormSiteCount.
   bool has_acknowledgement = false;
+  // From the sender's last valid sample until the frame was built. It is rounded up to whole sample periods.
+  Duration age = kSamplePeriod;
   BranchFlows flows;
   FrameAcknowledgement acknowledgement;
 
@@ -122,6 +127,8 @@ inline constexpr uint8_t kOutletDryBit = 0x02;
 inline constexpr uint8_t kRequestBit = 0x04;
 inline constexpr uint8_t kFlowCutBit = 0x08;
 inline constexpr uint8_t kAlertBit = 0x80;
+inline constexpr uint8_t kReportAgeBits = 0x60;
+inline constexpr int kReportAgeShift = std::countr_zero(kReportAgeBits);
 inline constexpr uint8_t kUrgencyBits = 0x03;
 inline constexpr uint8_t kInletTagBit = 0x08;
 inline constexpr uint8_t kRainBit = 0x10;
@@ -186,7 +193,9 @@ class ControlFrameWriter {
   void write_report(const FrameReport& report) {
     using namespace control_frame;
     flags_ |= kHasReportBit;
-    write_fields<uint8_t>((report.has_alert ? kAlertBit : 0) | report.storm_site_count);
+    const auto age_code = (std::clamp(report.age, Duration(1), kMaxReportAge) - Duration(1)) / kSamplePeriod;
+    write_fields<uint8_t>((report.has_alert ? kAlertBit : 0) | age_code << kReportAgeShift |
+                          report.storm_site_count);
     DemandCodes codes;
     std::ranges::transform(report.flows.demand.flows_m3s, codes.begin(), encode_flow);
     write_fields(codes, encode_flow(report.flows.release_m3s), encode_flow(report.flows.mean_release_m3s),
@@ -314,7 +323,8 @@ class ControlFrameReader {
     const auto bits = read_field<uint8_t>(position);
     FrameReport report{.has_alert = (bits & kAlertBit) != 0,
                        .storm_site_count = static_cast<uint8_t>(bits & kMaxStormSiteCount),
-                       .has_acknowledgement = (payload_[0] & kAcknowledgementBit) != 0};
+                       .has_acknowledgement = (payload_[0] & kAcknowledgementBit) != 0,
+                       .age = (1 + ((bits & kReportAgeBits) >> kReportAgeShift)) * kSamplePeriod};
     std::ranges::transform(read_field<DemandCodes>(position), report.flows.demand.flows_m3s.begin(),
                            decode_flow);
     report.flows.release_m3s = decode_flow(read_field<FlowCode>(position));

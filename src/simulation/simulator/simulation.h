@@ -44,6 +44,9 @@ class Simulation {
   bool is_finished() const { return plant_->is_finished(); }
   // The mesh sites that are down or have no downstream state now. The policy must have controllers.
   std::vector<std::string> list_fallback_sites() const;
+  // Whether the controller of `site` runs and has usable figures from `neighbour` now: downstream state from
+  // its parent, or a report from a branch. The policy must have controllers.
+  bool has_neighbour_data(SiteIndex site, SiteIndex neighbour) const;
   // Null unless the policy is Policy::kExternal.
   ExternalRule* find_external_rule() { return external_rule_ ? &*external_rule_ : nullptr; }
 

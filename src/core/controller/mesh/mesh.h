@@ -22,7 +22,8 @@ class Mesh {
 
   MeshView get_view(Instant now) const { return node_.make_view(now); }
 
-  // After each cycle's commands. A site without branches may leave out samples between its decisions.
+  // After each cycle's commands, if its level reading is valid. Otherwise the last publication expires. A
+  // site without branches may leave out samples between its decisions.
   void publish(Instant now, Instant sampled_at, const Publication& publication) {
     const bool has_new_pressure = is_in_lease_tree_ && publication.pressure != pressure_;
     if (!is_idle_ || has_new_pressure || publication.urgency != Urgency::kDryWeather ||
@@ -30,7 +31,20 @@ class Mesh {
       pressure_ = publication.pressure;
       node_.publish(now, sampled_at, publication);
       copy_node_state();
+    } else {
+      confirm_publication({sampled_at, publication.tag});
     }
+  }
+  // In place of publish while is_idle, for a valid sample that leaves the publication as it is.
+  void confirm_publication(Origin origin) {
+    if (is_in_lease_tree_) {
+      node_.confirm_publication(origin);
+    }
+  }
+  // In place of publish, for a sample whose level reading is invalid.
+  void publish_rain(Instant now, Instant sampled_at, RainLevel level) {
+    node_.publish_rain(now, sampled_at, level);
+    copy_node_state();
   }
 
   // From then on the site leaves its actuators to the hardware, and need not publish. Only postpone_rest and
@@ -49,6 +63,8 @@ class Mesh {
       copy_node_state();
     }
   }
+  // For a site without readings: its last answer must not confirm a neighbour's drift.
+  void forget_dryness() { node_.forget_dryness(); }
   // Whether the parent and every child have answered the requests with dry weather.
   bool are_all_peers_dry() const { return node_.are_all_peers_dry(); }
   // Whether an order keeps a branch's flow under that of dry weather.
@@ -83,6 +99,7 @@ class Mesh {
   // change only together with it.
   LeaseSnapshot get_leases() const { return node_.get_leases(); }
   uint32_t get_lease_version() const { return lease_version_; }
+  bool has_report(Instant now, SiteIndex branch) const { return node_.has_report(now, branch); }
   // The sample behind the newest downstream state from the plant inlet, used or not, since this boot.
   std::optional<SampleTag> get_inlet_tag() const { return node_.get_inlet_tag(); }
 

@@ -52,8 +52,9 @@ class ReportTimer {
   // After each frame with a report.
   void stop(Instant now) {
     sent_at_ = now;
-    due_ = Instant::max();
+    cancel();
   }
+  void cancel() { due_ = Instant::max(); }
 
  private:
   Instant due_ = Instant::max();

@@ -26,6 +26,9 @@ class SensorCheck {
     dry_mask_ = own.is_request ? dry_mask_ : 0;
   }
 
+  // Until the next update, the site confirms no dry weather.
+  void forget_dryness() { own_.dryness = {}; }
+
   bool are_all_peers_dry() const { return peer_mask_ != 0 && dry_mask_ == peer_mask_; }
   // Whether a child has lately said that an order cuts its flow.
   bool is_inflow_cut() const { return cut_check_count_ > 0; }
