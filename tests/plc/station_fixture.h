@@ -145,6 +145,7 @@ class StationTest : public testing::Test, FieldIo, Radio, Backhaul, Observer, Di
     return events;
   }
 
+  bool end_control() const { return loop_->end_control(); }
   bool needs_reboot() const { return loop_->needs_reboot(); }
   size_t count_running_pumps() const { return std::ranges::count_if(plc->pumps, &TestPlc::Pump::is_running); }
 

@@ -30,12 +30,16 @@ class TestPlc final : public ModbusLink, public Clock {
     bool is_running = false;
     bool is_stuck = false;
     bool ignores_commands = false;
+    bool counts_by_feedback = false;  // As the reference programs do. Otherwise by the motor's run signal.
     float feedback_offset = 0;
     Duration feedback_ramp{0};   // From a start or a stop until the feedback has followed.
     Duration feedback_delay{0};  // From a start until the feedback leaves 0.
     int64_t change_ms = kNeverMs;
     int64_t run_state_ms = kNeverMs;
     std::vector<int64_t> counted_starts_ms;
+    bool has_feedback = false;  // These three are the same by the feedback.
+    int64_t feedback_state_ms = kNeverMs;
+    std::vector<int64_t> feedback_starts_ms;
     int start_count = 0;
     int trip_count = 0;
   };
@@ -104,6 +108,13 @@ class TestPlc final : public ModbusLink, public Clock {
         if (should_run) {
           ++pump.start_count;
           pump.counted_starts_ms.push_back(now_ms);
+        }
+      }
+      if (pump.has_feedback != (compute_feedback(pump) > 0)) {
+        pump.has_feedback = !pump.has_feedback;
+        pump.feedback_state_ms = now_ms;
+        if (pump.has_feedback) {
+          pump.feedback_starts_ms.push_back(now_ms);
         }
       }
     }
@@ -191,6 +202,16 @@ class TestPlc final : public ModbusLink, public Clock {
     std::ranges::copy(encode_registers(value, map.order), &registers_[address]);
   }
 
+  float compute_feedback(const Pump& pump) const {
+    const float ramp_fraction = Duration(now_ms - pump.run_state_ms) >= pump.feedback_ramp
+                                    ? 1
+                                    : convert_to_seconds(Duration(now_ms - pump.run_state_ms)) /
+                                          convert_to_seconds(pump.feedback_ramp);
+    const float running_feedback =
+        Duration(now_ms - pump.run_state_ms) < pump.feedback_delay ? 0 : ramp_fraction;
+    return pump.is_running ? running_feedback : std::max(1 - ramp_fraction, pump.feedback_offset);
+  }
+
   void update_registers() {
     const float noise_m = static_cast<float>(now_ms / kSamplePeriod.count() % 3) / 1000;
     store_value(map.level.address,
@@ -199,33 +220,28 @@ class TestPlc final : public ModbusLink, public Clock {
     header.clock_ms = read_clock_ms();
     store_value(get_address(0), header);
     for (size_t index = 0; Pump & pump : pumps) {
-      const float ramp_fraction = Duration(now_ms - pump.run_state_ms) >= pump.feedback_ramp
-                                      ? 1
-                                      : convert_to_seconds(Duration(now_ms - pump.run_state_ms)) /
-                                            convert_to_seconds(pump.feedback_ramp);
-      const float running_feedback =
-          Duration(now_ms - pump.run_state_ms) < pump.feedback_delay ? 0 : ramp_fraction;
-      store_value(map.actuators[index].position.address,
-                  pump.is_running ? running_feedback : std::max(1 - ramp_fraction, pump.feedback_offset));
+      store_value(map.actuators[index].position.address, compute_feedback(pump));
       store_value(map.actuators[index].downstream_level.value_or(RegisterPoint{}).address, 0.02F + noise_m);
       store_status(index++, pump);
     }
   }
 
   void store_status(size_t index, Pump& pump) {
-    const auto start_count = std::ranges::count_if(
-        pump.counted_starts_ms, [&](int64_t start_ms) { return now_ms - start_ms < 3'600'000; });
+    const auto start_count =
+        std::ranges::count_if(pump.counts_by_feedback ? pump.feedback_starts_ms : pump.counted_starts_ms,
+                              [&](int64_t start_ms) { return now_ms - start_ms < 3'600'000; });
     const LevelSwitch high_switch = is_float_active() ? LevelSwitch::kFloat : LevelSwitch::kNone;
     PlcActuatorStatus& status = pump.status;
-    status = make_plc_status({.target = status.target,
-                              .last_key = status.last_key,
-                              .last_change_ms = pump.change_ms,
-                              .run_state_since_ms = pump.run_state_ms,
-                              .orders = pump.orders,
-                              .starts_in_last_hour = static_cast<uint16_t>(start_count),
-                              .is_driven = pump.is_driven,
-                              .level_switch = is_cut_out_active() ? LevelSwitch::kCutOut : high_switch},
-                             now_ms);
+    status = make_plc_status(
+        {.target = status.target,
+         .last_key = status.last_key,
+         .last_change_ms = pump.change_ms,
+         .run_state_since_ms = pump.counts_by_feedback ? pump.feedback_state_ms : pump.run_state_ms,
+         .orders = pump.orders,
+         .starts_in_last_hour = static_cast<uint16_t>(start_count),
+         .is_driven = pump.is_driven,
+         .level_switch = is_cut_out_active() ? LevelSwitch::kCutOut : high_switch},
+        now_ms);
     status.flags &= ~cleared_flags;
     if (header.version != 1) {
       store_value(get_address(get_status_offset(index)), status);

@@ -127,6 +127,7 @@ class SiteLoop final : private Platform {
   void shut_down(int64_t clock_step_ms = 0) { controller_.log_shutdown(last_sample_ms_, clock_step_ms); }
 
   // See Controller.
+  bool end_control() { return controller_.end_control(); }
   void decommission() { controller_.decommission(); }
   void close_log_at_final_record() { controller_.close_log_at_final_record(); }
   std::optional<CycleResult> skip_idle_sample(const Sample& sample) {

@@ -42,6 +42,9 @@ constexpr size_t count_control_block_registers(size_t actuator_count) {
 inline constexpr uint32_t kFirstTestSequence = 1U << 30;
 constexpr bool is_test_key(RecordKey key) { return key.sequence >= kFirstTestSequence; }
 
+// A running PLC updates its clock at least this often.
+inline constexpr int64_t kMaxScanPeriodMs = 1000;
+
 // Ages saturate here, at the largest positive DINT or TIME of IEC 61131-3 controllers.
 inline constexpr uint32_t kMaxPlcAgeMs = INT32_MAX;
 

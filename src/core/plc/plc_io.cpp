@@ -18,8 +18,6 @@ constexpr double kMinLevelM = -0.1;
 constexpr double kMaxLevelM = 1000;
 // Out of every sensor's range, so the controller treats the sensor as suspect.
 constexpr float kFaultyLevelM = -10;
-// A running PLC updates its clock at least this often.
-constexpr int64_t kMaxScanPeriodMs = 1000;
 constexpr double kMaxTotalM3 = 1e9;
 // Of the stroke: what a position transmitter's readings may span while the actuator stands still.
 constexpr float kPositionNoise = 0.01F;
@@ -51,7 +49,7 @@ LevelSwitch decode_level_switch(uint16_t flags) {
 
 size_t PlcIo::compute_arena_size(const RegisterLayout& layout) {
   return RegisterImage::compute_arena_size(layout) + alignof(ActuatorReading) +
-         layout.actuators.size() * (sizeof(ActuatorReading) + sizeof(int64_t)) +
+         layout.actuators.size() * (sizeof(ActuatorReading) + sizeof(int64_t) + sizeof(PumpRunTracker)) +
          layout.totalisers.size() * (sizeof(int64_t) + sizeof(MeterQuality)) + alignof(int64_t);
 }
 
@@ -63,7 +61,8 @@ PlcIo::PlcIo(const ModbusClient& client, const RegisterLayout& layout, Clock& cl
       actuators_(arena.create_array<ActuatorReading>(layout.actuators.size())),
       totalisers_ml_(arena.create_array<int64_t>(layout.totalisers.size())),
       meter_qualities_(arena.create_array<MeterQuality>(layout.totalisers.size())),
-      latest_changes_ms_(arena.create_array<int64_t>(layout.actuators.size())) {
+      latest_changes_ms_(arena.create_array<int64_t>(layout.actuators.size())),
+      run_trackers_(arena.create_array<PumpRunTracker>(layout.actuators.size())) {
   std::ranges::fill(latest_changes_ms_, kNeverMs);
 }
 
@@ -428,6 +427,7 @@ void PlcIo::apply_status(size_t index, const PlcActuatorStatus& status) {
   reading.last_change_ms = std::max(kNeverMs, round_down_to_period(latest_changes_ms_[index]));
   reading.run_state_since_ms = convert_age(status.run_state_age_ms);
   reading.starts_in_last_hour = status.starts_in_last_hour;
+  run_trackers_[index].correct_reading(reading, convert_age(status.change_age_ms), received_ms_);
 }
 
 // The PLC's clock was read no later than `header_received_ms_`, so the result is never later than

@@ -13,6 +13,7 @@
 #include "core/node/devices.h"
 #include "core/plc/control_block.h"
 #include "core/plc/modbus_client.h"
+#include "core/plc/pump_run_tracker.h"
 #include "core/plc/register_image.h"
 #include "core/plc/version1_adapter.h"
 
@@ -83,7 +84,8 @@ class PlcIo {
   std::span<ActuatorReading> actuators_;
   std::span<int64_t> totalisers_ml_;
   std::span<MeterQuality> meter_qualities_;
-  std::span<int64_t> latest_changes_ms_;  // No actuator's last change was later than its entry.
+  std::span<int64_t> latest_changes_ms_;    // No actuator's last change was later than its entry.
+  std::span<PumpRunTracker> run_trackers_;  // Nothing reads what they give a gate.
   TimedSample sample_;
   std::optional<PlcHeader> header_;  // Empty unless the last attempt read a matching control block.
   std::optional<uint32_t>

@@ -61,6 +61,7 @@ struct Boot {
   SampleFilter filter;
   HeapArena storage{ControllerStorage::kSize + meters.size() * sizeof(MeterLogger)};
   bool may_drive = true;
+  bool is_ending = false;  // The next boot starts once the PLC has the actuators.
   // These three exist once the boot has an epoch.
   std::optional<SiteObserver> observer;
   std::optional<Board> board;
@@ -138,8 +139,11 @@ class SiteService {
   void handle_change(const ControllerConfig& previous) {
     keys_ = RingKeyStore(program_.get_config().keys);
     connect_historians();
-    if (program_.get_config().needs_reboot_from(previous)) {
-      needs_reboot_ = true;
+    if (const ControllerConfig& config = program_.get_config(); config.needs_reboot_from(previous)) {
+      // The next boot could send no command, so the watchdog would end a pump's run.
+      const bool ends_control =
+          config.site.mode == SiteMode::kShadow || config.state != ServiceState::kActive;
+      (ends_control && boot_->node ? boot_->is_ending : needs_reboot_) = true;
     } else if (boot_->observer) {
       cycle_count_at_change_ = boot_->observer->get_cycle_count();
     }
@@ -157,12 +161,13 @@ class SiteService {
       if (state == ServiceState::kRetired) {
         boot.node->close_log_at_final_record();
       }
-      if (state == ServiceState::kRetired || boot.devices->is_run_over()) {
+      if ((state == ServiceState::kRetired && (is_revoked_ || boot.node->end_control())) ||
+          boot.devices->is_run_over()) {
         boot.node->decommission();
       }
       boot.node->poll();
-      needs_reboot_ =
-          boot.node->needs_reboot() || boot.may_drive == boot.devices->find_plc_defect().has_value();
+      needs_reboot_ = (boot.is_ending && boot.node->end_control()) || boot.node->needs_reboot() ||
+                      boot.may_drive == boot.devices->find_plc_defect().has_value();
       const EventLog& log = boot.node->get_controller().get_log();
       program_.set_log_progress(pack_key(log.get_last_key()),
                                 pack_key(log.get_acknowledged_cursor().previous_key));
@@ -236,6 +241,7 @@ class SiteService {
     if (const ControllerConfig& config = program_.get_config();
         config.state != ServiceState::kRetired && is_revocation_notice(config.keys, notice)) {
       log_line("warning: this controller has been revoked; it leaves its actuators to the PLC");
+      is_revoked_ = true;
       ControllerConfig retired = config;
       retired.state = ServiceState::kRetired;
       program_.impose_config(std::move(retired));
@@ -246,6 +252,9 @@ class SiteService {
     Boot& boot = *boot_;
     if (!boot.node || !boot.observer || boot.observer->get_cycle_count() <= cycle_count_at_change_) {
       return Readiness::kStarting;
+    }
+    if (boot.is_ending) {
+      return Readiness::kWorking;
     }
     const Controller& controller = boot.node->get_controller();
     if (program_.get_config().state == ServiceState::kRetired) {
@@ -266,6 +275,7 @@ class SiteService {
   FileDescriptor trace_file_;
   FaultLog boot_faults_{"boot"};
   bool needs_reboot_ = true;
+  bool is_revoked_ = false;
   int64_t cycle_count_at_change_ = 0;
   std::unique_ptr<Boot> boot_;
 };

@@ -187,10 +187,7 @@ ActuatorStatus CommandIssuer::prepare_commands(const Proposal& proposal, const D
   has_delayed_watchdog_ &= basis.is_sticking;
   const bool replaces_watchdog = must_replace_watchdog(basis, requests);
   const ActuatorMask unresponsive = find_unresponsive_actuators(sample);
-  const bool is_driving_blind =
-      !basis.is_plausible && std::ranges::any_of(sample.actuators, [](const ActuatorReading& reading) {
-        return reading.is_driven && !reading.is_locked_out;
-      });
+  const bool is_driving_blind = !basis.is_plausible && has_driven_actuator(sample);
   for (size_t index = 0; index < sample.actuators.size(); ++index) {
     const ActuatorReading& reading = sample.actuators[index];
     Request& request = requests[index];
@@ -356,10 +353,14 @@ Request CommandIssuer::make_request(uint8_t index, const Proposal& proposal,
   }
   const ActuatorReading& reading = basis.sample.actuators[index];
   const ReceivedOrder* due_order = uplink_.find_due_order(index);
-  if (!basis.accepts_overrides && due_order != nullptr && due_order->order.action == OrderAction::kOverride) {
+  if ((!basis.accepts_overrides || is_ending_control_) && due_order != nullptr &&
+      due_order->order.action == OrderAction::kOverride) {
     due_order = nullptr;
   }
   apply_orders(basis.sample, reading, due_order, request);
+  if (is_ending_control_) {
+    return {.order_update = request.order_update, .is_for_hardware = true, .ends_control = true};
+  }
   return request;
 }
 

@@ -40,6 +40,13 @@ struct ActuatorStatus {
   std::optional<OperatingMode> operator_mode;  // kLockout or kOverride.
 };
 
+// Whether an actuator follows the controller's target.
+inline bool has_driven_actuator(const Sample& sample) {
+  return std::ranges::any_of(sample.actuators, [](const ActuatorReading& reading) {
+    return reading.is_driven && !reading.is_locked_out;
+  });
+}
+
 class CommandIssuer {
  public:
   CommandIssuer(const SiteConfig& config, EventLog& log, const Uplink& uplink, uint32_t epoch, Arena& arena);
@@ -61,6 +68,9 @@ class CommandIssuer {
   // Sends the prepared commands if `are_durable`, and discards them otherwise.
   void finish_commands(bool are_durable, Platform& platform);
 
+  // From now on every decision returns the actuators to the hardware, also those under an override.
+  void end_control() { is_ending_control_ = true; }
+
   // Whether a pump runs under a command.
   bool has_running_pump(const Sample& sample) const;
 
@@ -68,6 +78,13 @@ class CommandIssuer {
   bool is_command_pending() const {
     return std::ranges::any_of(actuators_, [](const Actuator& actuator) {
       return actuator.monitor.is_command_pending() || actuator.lockout_attempt == LockoutAttempt::kFailed;
+    });
+  }
+
+  // The same for a CommandKind::kSet of this boot.
+  bool is_setting_pending() const {
+    return std::ranges::any_of(actuators_, [](const Actuator& actuator) {
+      return actuator.is_setting_pending && actuator.monitor.is_command_pending();
     });
   }
 
@@ -142,6 +159,7 @@ class CommandIssuer {
   ActuatorMask unavailable_ = 0;                  // At the last decision.
   uint32_t epoch_;
   bool may_have_earlier_commands_ : 1;
+  bool is_ending_control_ : 1 = false;
   bool has_delayed_watchdog_ : 1 = false;  // By a command since the level began to stick.
 };
 

@@ -46,7 +46,8 @@ std::optional<Command> Guard::validate_request(uint8_t actuator_index, const Req
   const ActuatorReading& reading = sample.actuators[actuator_index];
   ActuatorState& state = actuators_[actuator_index];
   state.is_confirmed = false;
-  state.has_position_changed = std::fabs(reading.position - state.position) >= kMinRunningPosition;
+  state.has_position_changed = std::fabs(reading.position - state.position) >= kMinRunningPosition ||
+                               reading.position < state.position;
   state.position = reading.position;
   state.resume_delay_count = request.order_update ? 0 : std::max(state.resume_delay_count - 1, 0);
   if (request.reason != Reason::kOverride) {
@@ -66,6 +67,9 @@ std::optional<Command> Guard::validate_request(uint8_t actuator_index, const Req
                         .sampled_depth_m = sample.depth_m,
                         .actuator_index = actuator_index};
 
+  if (request.order_update && may_release_start_pump(actuator_index, *request.order_update, sample)) {
+    return std::nullopt;
+  }
   const std::optional<Command> order_command = make_order_command(command, request.order_update, reading);
   // An override is stored after its setting has been applied, since storing it acknowledges it. A release
   // waits only for a protective setting, which a series of them could delay without bound.
@@ -86,6 +90,16 @@ std::optional<Command> Guard::validate_request(uint8_t actuator_index, const Req
     state = {};
   }
   return order_command;
+}
+
+// To free a pump that is not driven is to hand it to the hardware, which knows no minimum rest.
+bool Guard::may_release_start_pump(uint8_t actuator_index, const OrderUpdate& update,
+                                   const Sample& sample) const {
+  const ActuatorLimits& limits = config_.actuators[actuator_index].limits;
+  const ActuatorReading& reading = sample.actuators[actuator_index];
+  return limits.kind == ActuatorKind::kPump && update.effect == CommandKind::kRelease &&
+         reading.is_locked_out && !reading.is_driven &&
+         Duration(sample.time_ms - reading.run_state_since_ms) < limits.min_rest;
 }
 
 bool Guard::is_outside_limits(uint8_t actuator_index, const Sample& sample) const {
@@ -150,12 +164,13 @@ std::optional<Guard::Decision> Guard::apply_limits(uint8_t actuator_index, const
 }
 
 // The hardware knows no pump limits, so it gets a pump only when they allow the next start or stop. The own
-// operation of a pump that is left to the model may always exceed the start limit.
-bool Guard::can_return(uint8_t actuator_index, const Sample& sample) const {
+// operation of a pump that is left to the model, or whose site leaves control, may always exceed the start
+// limit.
+bool Guard::can_return(uint8_t actuator_index, const Sample& sample, bool ends_control) const {
   const ActuatorConfig& actuator = config_.actuators[actuator_index];
   return actuator.limits.kind == ActuatorKind::kGate ||
-         (actuator.is_left_to_model ? has_min_time_elapsed(actuator_index, sample)
-                                    : can_switch_pump(actuator_index, sample));
+         (actuator.is_left_to_model || ends_control ? has_min_time_elapsed(actuator_index, sample)
+                                                    : can_switch_pump(actuator_index, sample));
 }
 
 // P4: an actuator keeps its setting until the hardware has it.
@@ -164,7 +179,7 @@ std::optional<Guard::Decision> Guard::plan_return(uint8_t actuator_index, const 
   const ActuatorReading& reading = sample.actuators[actuator_index];
   const std::optional<Decision> decision = apply_limits(actuator_index, {.setting = reading.target}, sample);
   if (decision && decision->setting == reading.target &&
-      (request.replaces_watchdog || can_return(actuator_index, sample))) {
+      (request.replaces_watchdog || can_return(actuator_index, sample, request.ends_control))) {
     return Decision{reading.target, Reason::kHardware, request.cause};
   }
   return decision;
@@ -249,7 +264,8 @@ std::optional<Guard::Decision> Guard::protect_pump(uint8_t actuator_index, Decis
   if (is_dry && is_running) {
     return Decision{0.0F, Reason::kSafety, MoveCause::kEquipmentProtection};
   }
-  if (may_feedback_lag(actuator_index, sample)) {
+  if (may_feedback_lag(actuator_index, sample) ||
+      (decision.setting > 0 && may_be_coasting(actuator_index, sample))) {
     return std::nullopt;
   }
   // An override has no start depth. The band spans the noise of the stop's reading and of the start's.
@@ -273,6 +289,13 @@ bool Guard::may_feedback_lag(uint8_t actuator_index, const Sample& sample) const
   return !reading.is_driven &&
          (Duration(sample.time_ms - reading.run_state_since_ms) < kMaxFeedbackDelay ||
           (actuators_[actuator_index].has_position_changed && !has_min_time_elapsed(actuator_index, sample)));
+}
+
+// The PLC may register a stop by its own logic only when the feedback has reached 0.
+bool Guard::may_be_coasting(uint8_t actuator_index, const Sample& sample) const {
+  const ActuatorReading& reading = sample.actuators[actuator_index];
+  return !reading.is_driven && is_pump_running(reading) && reading.position < 1 &&
+         actuators_[actuator_index].has_position_changed;
 }
 
 // No command may start such a pump, but the city's own operation would. So the guard does not confirm its

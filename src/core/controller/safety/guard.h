@@ -27,6 +27,7 @@ struct Request {
   std::optional<OrderUpdate> order_update;  // For the PLC to execute.
   bool is_for_hardware = false;             // In place of `setting`: the hardware's own logic is to run it.
   bool replaces_watchdog = false;           // With `is_for_hardware`: no pump limit delays the return.
+  bool ends_control = false;                // With `is_for_hardware`: the limit on starts does not delay it.
 };
 
 class Guard {
@@ -45,7 +46,7 @@ class Guard {
   bool is_hardware_run(uint8_t actuator_index, const Sample& sample) const;
 
   // Whether the limits allow the hardware to have the actuator at the time of `sample`.
-  bool can_return(uint8_t actuator_index, const Sample& sample) const;
+  bool can_return(uint8_t actuator_index, const Sample& sample, bool ends_control = false) const;
 
   // Whether a pump runs at or below its dry-run depth, or the actuator holds back above the flood level.
   bool is_outside_limits(uint8_t actuator_index, const Sample& sample) const;
@@ -90,6 +91,8 @@ class Guard {
   std::optional<Decision> protect_pump(uint8_t actuator_index, Decision decision, const Sample& sample) const;
   float get_stroke_s(uint8_t actuator_index) const;
   bool may_feedback_lag(uint8_t actuator_index, const Sample& sample) const;
+  bool may_be_coasting(uint8_t actuator_index, const Sample& sample) const;
+  bool may_release_start_pump(uint8_t actuator_index, const OrderUpdate& update, const Sample& sample) const;
   bool is_blocked_by_start_limit(uint8_t actuator_index, const Sample& sample) const;
   bool has_min_time_elapsed(uint8_t actuator_index, const Sample& sample) const;
   bool can_switch_pump(uint8_t actuator_index, const Sample& sample) const;
