@@ -31,6 +31,8 @@ class TestPlc final : public ModbusLink, public Clock {
     bool is_stuck = false;
     bool ignores_commands = false;
     bool counts_by_feedback = false;  // As the reference programs do. Otherwise by the motor's run signal.
+    std::optional<float> position_reading;  // These two replace the true readings.
+    std::optional<float> downstream_reading_m;
     float feedback_offset = 0;
     Duration feedback_ramp{0};   // From a start or a stop until the feedback has followed.
     Duration feedback_delay{0};  // From a start until the feedback leaves 0.
@@ -220,8 +222,10 @@ class TestPlc final : public ModbusLink, public Clock {
     header.clock_ms = read_clock_ms();
     store_value(get_address(0), header);
     for (size_t index = 0; Pump & pump : pumps) {
-      store_value(map.actuators[index].position.address, compute_feedback(pump));
-      store_value(map.actuators[index].downstream_level.value_or(RegisterPoint{}).address, 0.02F + noise_m);
+      store_value(map.actuators[index].position.address,
+                  pump.position_reading.value_or(compute_feedback(pump)));
+      store_value(map.actuators[index].downstream_level.value_or(RegisterPoint{}).address,
+                  pump.downstream_reading_m.value_or(0.02F + noise_m));
       store_status(index++, pump);
     }
   }

@@ -26,12 +26,11 @@ enum class PlcError : uint8_t {
   kWrongActuatorCount,  // The same.
   kWrongBootCount,      // The same.
   kStoppedClock,
-  kInvalidActuatorReading,  // The actuator's index.
-  kInvalidTarget,           // The same.
   // The PLC may not be driven. It still takes lockouts and releases.
   kOldVersion,
   kMissingFloat,   // The actuator's index.
   kMissingCutOut,  // The same.
+  kInvalidTarget,  // The same.
   kUntested,
 };
 

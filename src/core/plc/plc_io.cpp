@@ -21,6 +21,9 @@ constexpr float kFaultyLevelM = -10;
 constexpr double kMaxTotalM3 = 1e9;
 // Of the stroke: what a position transmitter's readings may span while the actuator stands still.
 constexpr float kPositionNoise = 0.01F;
+// A position outside this range is a broken loop or an error code, and no offset.
+constexpr double kMinPosition = -0.2;
+constexpr double kMaxPosition = 1.2;
 // A sample may always start this late in its period.
 constexpr int64_t kMinStartWindowMs = 1000;
 // From the end of a slow sample to the start of the next.
@@ -29,6 +32,12 @@ constexpr int64_t kMinIdleMs = 1000;
 int64_t round_down_to_period(int64_t time_ms) {
   return time_ms - (time_ms % kPeriodMs + kPeriodMs) % kPeriodMs;
 }
+
+float decode_level_m(double level_m) {
+  return level_m >= kMinLevelM ? static_cast<float>(std::clamp(level_m, 0.0, kMaxLevelM)) : kFaultyLevelM;
+}
+
+bool is_setting(float value) { return value >= 0 && value <= 1; }
 
 // The controller takes every change of position for a move, so noise would hide a stuck gate and use up the
 // drive's reversals. A change within the noise therefore counts only on the way to `target`.
@@ -117,6 +126,11 @@ std::optional<PlcFault> PlcIo::find_defect(const PlcHeader& header) {
     const PlcActuatorStatus status = decode_status(index);
     if (is_version1()) {
       return PlcFault{PlcError::kOldVersion, header.version, kControlBlockVersion};
+    }
+    if ((status.has_flag(PlcActuatorStatus::kDrivenFlag) && !is_setting(status.target)) ||
+        (status.override_state == static_cast<uint16_t>(OverrideState::kRunning) &&
+         !is_setting(status.override_setting))) {
+      return PlcFault{PlcError::kInvalidTarget, index};
     }
     if (!status.has_flag(PlcActuatorStatus::kFloatFittedFlag)) {
       return PlcFault{PlcError::kMissingFloat, index};
@@ -293,10 +307,10 @@ const TimedSample& PlcIo::poll_sample(int64_t wall_ms) {
               .follows_gap = follows_gap},
              Instant(Duration(time_ms))};
   read_fault_ = read_image(start_ms);
-  for (size_t index = 0; index < actuators_.size() && !read_fault_; ++index) {
-    read_fault_ = decode_actuator(index);
-  }
   if (!read_fault_) {
+    for (size_t index = 0; index < actuators_.size(); ++index) {
+      decode_actuator(index);
+    }
     decode_readings();
     read_duration_ms_ = received_ms_ - start_ms;
   }
@@ -346,10 +360,8 @@ void PlcIo::decode_readings() {
         return point ? MeterQuality{decode_status(point->reset_counter), decode_status(point->fault) != 0}
                      : MeterQuality{};
       });
-  const double level_m = decode_point(layout_.level);
   Sample& sample = sample_.sample;
-  sample.depth_m =
-      level_m >= kMinLevelM ? static_cast<float>(std::clamp(level_m, 0.0, kMaxLevelM)) : kFaultyLevelM;
+  sample.depth_m = decode_level_m(decode_point(layout_.level));
   if (const RainGaugePoints* gauge = layout_.rain_gauge) {
     sample.rain_um = decode_rain_um(*gauge, image_.find_registers(gauge->counter), layout_.order);
   }
@@ -363,23 +375,20 @@ double PlcIo::decode_point(const RegisterPoint& point) {
   return point.decode_value(image_.find_registers(point), layout_.order);
 }
 
-std::optional<PlcFault> PlcIo::decode_actuator(size_t index) {
+// No value of one register discards the sample, which lockouts and the log of spills need.
+void PlcIo::decode_actuator(size_t index) {
   const ActuatorPoints& points = layout_.actuators[index];
   ActuatorReading& reading = actuators_[index];
-  const double position = decode_point(points.position);
-  const double downstream_level_m = points.downstream_level ? decode_point(*points.downstream_level) : 0;
-  if (!std::isfinite(position) || !std::isfinite(downstream_level_m)) {
-    return PlcFault{PlcError::kInvalidActuatorReading, static_cast<uint32_t>(index)};
-  }
-  const PlcActuatorStatus status = header_ ? decode_status(index) : PlcActuatorStatus{};
+  const float previous_position = reading.position;
+  double position = decode_point(points.position);
+  reading.has_valid_position = position >= kMinPosition && position <= kMaxPosition;
+  position = reading.has_valid_position ? position : static_cast<double>(previous_position);
+  PlcActuatorStatus status = header_ ? decode_status(index) : PlcActuatorStatus{};
+  // See find_defect.
+  status.target = is_setting(status.target) ? status.target : previous_position;
+  status.override_setting = is_setting(status.override_setting) ? status.override_setting : 0;
   reading.is_driven = status.has_flag(PlcActuatorStatus::kDrivenFlag);
   reading.has_control_block = header_.has_value();
-  const bool is_overridden = status.override_state == static_cast<uint16_t>(OverrideState::kRunning);
-  if ((reading.is_driven && !(status.target >= 0 && status.target <= 1)) ||
-      (is_overridden && !(status.override_setting >= 0 && status.override_setting <= 1))) {
-    return PlcFault{PlcError::kInvalidTarget, static_cast<uint32_t>(index)};
-  }
-  const float previous_position = reading.position;
   // The feedback of a stopped pump may have an offset within the noise.
   const bool is_at_zero =
       position <= static_cast<double>(kPositionNoise) && !(reading.is_driven && status.target > 0);
@@ -388,13 +397,13 @@ std::optional<PlcFault> PlcIo::decode_actuator(size_t index) {
   reading.position = filter_position(previous_position, measured_position,
                                      reading.is_driven ? status.target : std::round(measured_position));
   reading.target = reading.is_driven ? status.target : reading.position;
-  reading.downstream_depth_m = static_cast<float>(std::clamp(downstream_level_m, 0.0, kMaxLevelM));
+  reading.downstream_depth_m =
+      points.downstream_level ? decode_level_m(decode_point(*points.downstream_level)) : 0;
   if (header_) {
     apply_status(index, status);
   } else if ((previous_position > 0) != (reading.position > 0)) {
     reading.run_state_since_ms = received_ms_;
   }
-  return std::nullopt;
 }
 
 void PlcIo::apply_status(size_t index, const PlcActuatorStatus& status) {

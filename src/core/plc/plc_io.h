@@ -73,7 +73,7 @@ class PlcIo {
   void restore_boot_count();
   void decode_readings();
   double decode_point(const RegisterPoint& point);
-  std::optional<PlcFault> decode_actuator(size_t index);
+  void decode_actuator(size_t index);
   void apply_status(size_t index, const PlcActuatorStatus& status);
   uint32_t convert_to_plc_deadline(int64_t not_after_ms) const;
 

@@ -82,6 +82,7 @@ struct ActuatorReading {
   bool is_locked_out = false;        // As OrderRegisters::is_locked_out.
   bool has_control_block = true;     // Otherwise only the depth and the position have been read.
   LevelSwitch level_switch = LevelSwitch::kNone;
+  bool has_valid_position = true;  // Otherwise `position` is the last valid one.
 };
 
 // What a meter's device says of its own count.

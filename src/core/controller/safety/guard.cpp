@@ -287,7 +287,8 @@ std::optional<Guard::Decision> Guard::protect_pump(uint8_t actuator_index, Decis
 bool Guard::may_feedback_lag(uint8_t actuator_index, const Sample& sample) const {
   const ActuatorReading& reading = sample.actuators[actuator_index];
   return !reading.is_driven &&
-         (Duration(sample.time_ms - reading.run_state_since_ms) < kMaxFeedbackDelay ||
+         (!reading.has_valid_position ||
+          Duration(sample.time_ms - reading.run_state_since_ms) < kMaxFeedbackDelay ||
           (actuators_[actuator_index].has_position_changed && !has_min_time_elapsed(actuator_index, sample)));
 }
 

@@ -66,8 +66,6 @@ std::string describe_error(const PlcFault& fault) {
       return describe_mismatch("after a write, the boot count reads");
     case PlcError::kStoppedClock:
       return "the clock of the control block stands still, so the PLC's program is not running";
-    case PlcError::kInvalidActuatorReading:
-      return fmt::format("the position or the downstream level of actuator {} is not a number", fault.value);
     case PlcError::kMissingFloat:
       return fmt::format("actuator {} has no float fitted", fault.value);
     case PlcError::kMissingCutOut:
