@@ -148,21 +148,21 @@ def test_a_gateway_stays_until_a_successor_that_waits_for_it_runs(pilot):
     assert [pilot.read_running_config(name)["site"]["is_gateway"] for name in ("I1", "R2")] == [True, False]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="docs/known-issues.md")
-def test_a_site_with_an_old_image_does_not_drive_with_a_withdrawn_limit(running_pilot):
+@pytest.mark.parametrize("pattern, replacement", [("^N3,G_N3,2.34", "N3,G_N3,2.2"),
+                                                  ("^(N3,.*)mesh", r"\1shadow")])
+def test_a_site_with_an_old_image_does_not_drive_with_a_withdrawn_limit(running_pilot, pattern, replacement):
     pilot = running_pilot
     old_text = pilot.get_machine_path("N3").read_text()
-    pilot.edit_sites("^N3,G_N3,2.34", "N3,G_N3,2.2")
+    pilot.edit_sites(pattern, replacement)
     pilot.apply_scenario()
+    new_site = pilot.read_running_config("N3")["site"]
     pilot.kill_program("N3")
     pilot.get_machine_path("N3").write_text(old_text)
     pilot.start_program("N3")
-    # The PLC executes it only once the site has booted and heard from the historian.
-    pilot.send_order("lockout", "G_N3")
-    max_depth_m = pilot.read_running_config("N3")["site"]["max_depth_m"]
-    is_driving = "shadow mode" not in pilot.read_log("N3")
+    pilot.wait_for_log("N3", "is withdrawn; run `stormmesh apply`, so the site runs in shadow mode")
+    if new_site["mode"] == "mesh":
+        pilot.send_order("lockout", "G_N3")
 
+    # It exits 1 while a site is in shadow mode against its file.
     pilot.apply_scenario()
-    assert pilot.read_running_config("N3")["site"]["max_depth_m"] == 2.2
-    if is_driving and max_depth_m != 2.2:
-        pytest.fail(f"N3 drove its gate with max_depth_m = {max_depth_m}")
+    assert pilot.read_running_config("N3")["site"] == new_site

@@ -302,6 +302,8 @@ class TestPlc final : public ModbusLink, public Clock {
       header.boot_count = decode_registers<uint32_t>(request.registers, map.order);
     } else if (offset == kSyncedKeyOffset) {
       header.synced_key = decode_registers<RecordKey>(request.registers, map.order);
+    } else if (offset == kTestStampOffset) {
+      header.test_stamp = decode_registers<uint32_t>(request.registers, map.order);
     } else if (offset != kHeartbeatOffset) {
       apply_command(pumps.at((request.address - get_command_address(0)) / kCommandRegisterCount),
                     decode_registers<PlcCommand>(request.registers, map.order));

@@ -32,6 +32,7 @@ enum class PlcError : uint8_t {
   kMissingCutOut,  // The same.
   kInvalidTarget,  // The same.
   kUntested,
+  kOutdatedConfig,  // The version in its ConfigMark.
 };
 
 struct RequestRange {

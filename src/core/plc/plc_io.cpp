@@ -122,6 +122,10 @@ std::optional<PlcFault> PlcIo::check_header(const PlcHeader& header) const {
 }
 
 std::optional<PlcFault> PlcIo::find_defect(const PlcHeader& header) {
+  const std::optional<ConfigMark> mark = ConfigMark::decode_register(header.test_stamp, layout_.test_stamp);
+  if (mark && mark->supersedes(layout_.config_mark)) {
+    return PlcFault{PlcError::kOutdatedConfig, mark->version, layout_.config_mark.version};
+  }
   for (uint32_t index = 0; index < actuators_.size(); ++index) {
     const PlcActuatorStatus status = decode_status(index);
     if (is_version1()) {
@@ -139,9 +143,7 @@ std::optional<PlcFault> PlcIo::find_defect(const PlcHeader& header) {
       return PlcFault{PlcError::kMissingCutOut, index};
     }
   }
-  return actuators_.empty() || header.test_stamp == layout_.test_stamp
-             ? std::nullopt
-             : std::optional(PlcFault{PlcError::kUntested});
+  return actuators_.empty() || mark ? std::nullopt : std::optional(PlcFault{PlcError::kUntested});
 }
 
 PlcActuatorStatus PlcIo::decode_status(size_t index) {
@@ -283,10 +285,31 @@ const TimedSample* PlcIo::read_sample(int64_t wall_ms) {
   if (const int64_t end_ms = read_clock_ms(); end_ms - now_ms > kPeriodMs - 2 * kMinIdleMs) {
     next_period_ms_ = round_down_to_period(end_ms + kMinIdleMs) + kPeriodMs;
   }
+  if (!defect_) {
+    store_config_mark();
+  }
   has_failed_write_ = false;
   restore_boot_count();
   store_synced_key(synced_key_);
   return &sample_;
+}
+
+// The write must not make an untested PLC pass. Its failure blocks no other write.
+void PlcIo::store_config_mark() {
+  if (!header_ || is_version1()) {
+    return;
+  }
+  const std::optional<ConfigMark> mark = ConfigMark::decode_register(header_->test_stamp, layout_.test_stamp);
+  const uint32_t value = layout_.config_mark.encode_register(layout_.test_stamp);
+  if (mark ? value != header_->test_stamp : actuators_.empty() && value != layout_.test_stamp) {
+    has_failed_write_ = false;
+    write_control_registers(kTestStampOffset, value, get_header_expiry_ms());
+  }
+}
+
+void PlcIo::replace_config_mark(ConfigMark mark) {
+  layout_.config_mark = mark;
+  store_config_mark();
 }
 
 // A PLC that has been replaced must not let the next boot repeat this epoch.

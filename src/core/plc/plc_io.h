@@ -32,6 +32,9 @@ class PlcIo {
   // shows the new value: call it again a period later.
   std::optional<BootState> start_boot(uint32_t last_epoch);
 
+  // For a configuration that an operator has installed. It replaces even a later mark in the PLC.
+  void replace_config_mark(ConfigMark mark);
+
   bool has_control_block() const { return layout_.control_block.has_value(); }
   // Why the PLC whose control block was last read may not be driven. It then gets no setting, override or
   // heartbeat.
@@ -70,6 +73,7 @@ class PlcIo {
   std::optional<PlcFault> read_control_block();
   std::optional<PlcFault> check_plc_clock(int64_t start_ms);
   std::optional<PlcFault> read_image(int64_t start_ms);
+  void store_config_mark();
   void restore_boot_count();
   void decode_readings();
   double decode_point(const RegisterPoint& point);

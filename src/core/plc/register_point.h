@@ -6,6 +6,8 @@
 #include <optional>
 #include <span>
 
+#include "core/plc/config_mark.h"
+
 namespace stormmesh {
 
 // The four tables of the Modbus data model.
@@ -88,6 +90,7 @@ struct RegisterLayout {
   const RainGaugePoints* rain_gauge = nullptr;
   uint8_t cut_out_mask = 0;  // Bit i is set if actuator i is a pump that must not run dry.
   uint32_t test_stamp = 0;   // What the PLC shows once it has passed its test for this site.
+  ConfigMark config_mark;
 };
 
 }  // namespace stormmesh

@@ -16,6 +16,7 @@ RegisterMap add_plc_requirements(const ControllerConfig& config, RegisterMap map
   // PLCs retain the stamp, so its definition must not change. It is never the 0 of a new PLC.
   const std::string text = fmt::format("{} {} {}", config.name, config.actuators.size(), map.cut_out_mask);
   map.test_stamp = compute_crc32c({reinterpret_cast<const uint8_t*>(text.data()), text.size()}) | 1U;
+  map.config_mark = ConfigMark::make(config.program.deployment_id, config.program.version);
   return map;
 }
 

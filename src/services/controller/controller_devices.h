@@ -6,6 +6,7 @@
 #include <string>
 
 #include "core/node/devices.h"
+#include "core/plc/config_mark.h"
 #include "platform/configuration/controller_config.h"
 
 namespace stormmesh {
@@ -28,6 +29,8 @@ class BootDevices : public BootCounter {
   virtual int64_t read_clock_step_ms() { return 0; }
   // Why the PLC may not be driven, as of its last response. See BootState::may_drive.
   virtual std::optional<std::string> find_plc_defect() { return std::nullopt; }
+  // See PlcIo.
+  virtual void replace_config_mark(ConfigMark /*mark*/) {}
   // Whether the water has stopped for good, so that the site should close and deliver its log.
   virtual bool is_run_over() { return false; }
 

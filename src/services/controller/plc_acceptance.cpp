@@ -25,7 +25,7 @@ constexpr Duration kWatchdogTolerance = 5s;
 
 class SiteTest {
  public:
-  explicit SiteTest(const ControllerConfig& config) : probe_(config), stamp_(probe_.get_test_stamp()) {
+  explicit SiteTest(const ControllerConfig& config) : probe_(config) {
     for (size_t index = 0; index < config.actuators.size(); ++index) {
       actuators_.emplace_back(probe_, config, index);
     }
@@ -34,6 +34,7 @@ class SiteTest {
   // Writes nothing.
   void check_preconditions() {
     probe_.read_snapshot();
+    stamp_ = probe_.get_test_stamp();
     call_each(&ActuatorTest::check_preconditions);
     run_step("the clock", &SiteTest::test_clock);
   }
@@ -223,7 +224,7 @@ class SiteTest {
   }
 
   PlcProbe probe_;
-  uint32_t stamp_;
+  uint32_t stamp_ = 0;
   std::vector<ActuatorTest> actuators_;
 };
 

@@ -40,7 +40,13 @@ class PlcProbe {
   // `config` has a control block.
   explicit PlcProbe(const ControllerConfig& config);
 
-  uint32_t get_test_stamp() const { return map_.test_stamp; }
+  // With the later ConfigMark of the configuration and the last snapshot.
+  uint32_t get_test_stamp() const {
+    const std::optional<ConfigMark> mark =
+        ConfigMark::decode_register(snapshot_.header.test_stamp, map_.test_stamp);
+    return (mark && mark->supersedes(map_.config_mark) ? *mark : map_.config_mark)
+        .encode_register(map_.test_stamp);
+  }
   const PlcSnapshot& get_snapshot() const { return snapshot_; }
   // From an arbitrary origin, without the time for which the PLC was off.
   Duration get_elapsed_time() const { return elapsed_time_; }

@@ -139,6 +139,11 @@ class SiteService {
   void handle_change(const ControllerConfig& previous) {
     keys_ = RingKeyStore(program_.get_config().keys);
     connect_historians();
+    // Before the reboot, since a boot in shadow mode writes nothing.
+    if (const ProgramConfig& program = program_.get_config().program;
+        program.version != previous.program.version) {
+      boot_->devices->replace_config_mark(ConfigMark::make(program.deployment_id, program.version));
+    }
     if (const ControllerConfig& config = program_.get_config(); config.needs_reboot_from(previous)) {
       // The next boot could send no command, so the watchdog would end a pump's run.
       const bool ends_control =
@@ -191,7 +196,8 @@ class SiteService {
       program_.set_plc_defect(defect);
       if (!boot.may_drive) {
         log_line("warning: {}, so the site runs in shadow mode", defect);
-        boot.site.mode = SiteMode::kShadow;
+        // P4: in shadow mode a site without actuators would still grant, by shares that may be withdrawn.
+        boot.site.mode = boot.site.actuators.empty() ? SiteMode::kLocal : SiteMode::kShadow;
       }
       SiteObserver& observer = boot.observer.emplace(devices.get_clock(), devices.find_observer(),
                                                      trace_file_, boot.site, state->epoch);

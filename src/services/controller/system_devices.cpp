@@ -33,6 +33,7 @@ class SystemBoot final : public BootDevices, private FieldIo {
     return io_clock_.has_wrong_date() ? io_clock_.read_wall_ms() - io_clock_.read_ms() : 0;
   }
   std::optional<std::string> find_plc_defect() override { return io_.find_defect(); }
+  void replace_config_mark(ConfigMark mark) override { io_.replace_config_mark(mark); }
 
   void wait_for_input(const Controller* controller, Duration timeout,
                       const LinkPort::Handler& handle_message) override {

@@ -34,6 +34,7 @@ class ModbusIo final : public FieldIo {
   std::optional<uint32_t> read_last_epoch();
   std::optional<BootState> start_boot(uint32_t last_epoch);
   bool has_control_block() const { return io_.has_control_block(); }
+  void replace_config_mark(ConfigMark mark) { io_.replace_config_mark(mark); }
   // Describes PlcIo::get_defect.
   std::optional<std::string> find_defect() const;
   int64_t get_next_sample_ms() const { return io_.get_next_sample_ms(); }

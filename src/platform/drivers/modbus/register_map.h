@@ -23,11 +23,12 @@ struct RegisterMap {
   std::optional<RainGaugePoints> rain_gauge;
   ActuatorMask cut_out_mask = 0;
   uint32_t test_stamp = 0;
+  ConfigMark config_mark;
 
   RegisterLayout get_layout() const {
     return {order,        level,         actuators,
             totalisers,   control_block, rain_gauge ? &*rain_gauge : nullptr,
-            cut_out_mask, test_stamp};
+            cut_out_mask, test_stamp,    config_mark};
   }
   // For SiteConfig::meters: the first `max_count` totalisers that have a point, those at rivers first.
   std::vector<MeterConfig> list_meters(const std::bitset<kMaxTotalisers>& is_river,

@@ -105,6 +105,8 @@ ModbusResult PlcShard::write_registers(Plc& plc, const ModbusRequest& request) {
       context_.journal.record_heartbeat(site);
     }
     context_.record_latency(std::min(now_ms, heartbeat->not_after_ms - kActionPeriod.count()), now_ms);
+  } else if (const auto* stamp = std::get_if<TestStampWrite>(&write)) {
+    plc.registers.set_test_stamp(stamp->test_stamp);
   } else if (const auto* command = std::get_if<Command>(&write)) {
     apply_command(plc, *command);
   } else {

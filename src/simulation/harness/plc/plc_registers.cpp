@@ -120,6 +120,9 @@ PlcWrite PlcRegisters::decode_write(const ModbusRequest& request, int64_t now_ms
     return HeartbeatWrite{
         unwrap_clock(decode_registers<uint32_t>(registers, map_.order) + clock_origin_ms_, now_ms)};
   }
+  if (offset == kTestStampOffset && registers.size() == kFirstStatusOffset - kTestStampOffset) {
+    return TestStampWrite{decode_registers<uint32_t>(registers, map_.order)};
+  }
   const size_t first_command_offset = get_command_offset(map_.actuators.size(), 0);
   if (offset >= first_command_offset && offset < count_control_block_registers(map_.actuators.size()) &&
       (offset - first_command_offset) % kCommandRegisterCount == 0 &&

@@ -20,8 +20,12 @@ struct BootCountWrite {
 struct HeartbeatWrite {
   int64_t not_after_ms = 0;
 };
+struct TestStampWrite {
+  uint32_t test_stamp = 0;
+};
 // The RecordKey is the synced key. std::monostate stands for an illegal address.
-using PlcWrite = std::variant<std::monostate, BootCountWrite, RecordKey, HeartbeatWrite, Command>;
+using PlcWrite =
+    std::variant<std::monostate, BootCountWrite, RecordKey, HeartbeatWrite, TestStampWrite, Command>;
 
 // Of a PLC with both level switches. `now_ms` is on the clock of `reading`.
 PlcActuatorStatus make_plc_status(const ActuatorReading& reading, int64_t now_ms);
@@ -35,6 +39,7 @@ class PlcRegisters {
     clock_origin_ms_ = time_ms;
     ++program_start_count_;
   }
+  void set_test_stamp(uint32_t test_stamp) { map_.test_stamp = test_stamp; }
   // `sample` has a reading for each totaliser of the map.
   void encode_readings(const Sample& sample);
   // Does nothing without a control block.

@@ -1,0 +1,67 @@
+// P1: the PLC retains the version of its site's configuration, and an earlier one does not drive it.
+
+#include "plc/station_fixture.h"
+
+namespace stormmesh::test {
+namespace {
+
+constexpr uint32_t kTestStamp = 0x9E3779B9;
+
+class ConfigMarkTest : public StationTest {
+ protected:
+  ConfigMarkTest() {
+    create_station();
+    plc->header.test_stamp = plc->map.test_stamp = kTestStamp;
+  }
+
+  // Returns whether the boot may drive.
+  bool run_version(uint32_t version, uint32_t deployment_id = 7) {
+    plc->map.config_mark = ConfigMark::make(deployment_id, version);
+    const bool may_drive = boot_controller().may_drive;
+    run_for(30s);
+    return may_drive;
+  }
+};
+
+TEST_F(ConfigMarkTest, OnlyTheLatestVersionDrivesAlsoWithAnEmptyDisk) {
+  EXPECT_TRUE(run_version(1));
+  EXPECT_EQ(plc->header.test_stamp, kTestStamp);
+  EXPECT_TRUE(run_version(3));
+  medium.erase();
+  EXPECT_FALSE(run_version(1));
+  EXPECT_FALSE(run_version(2));
+  EXPECT_TRUE(run_version(3));
+  EXPECT_TRUE(run_version(5000));
+  EXPECT_FALSE(run_version(4000));
+  EXPECT_TRUE(run_version(5001));
+}
+
+TEST_F(ConfigMarkTest, AnotherDeploymentStartsAgain) {
+  EXPECT_TRUE(run_version(9));
+  EXPECT_TRUE(run_version(1, 8));
+  EXPECT_TRUE(run_version(2, 8));
+  EXPECT_FALSE(run_version(1, 8));
+}
+
+TEST_F(ConfigMarkTest, NoVersionMakesAnUntestedPlcPass) {
+  for (const uint32_t value : {0U, ~kTestStamp, kTestStamp ^ 1U << 21}) {
+    plc->header.test_stamp = value;
+    EXPECT_FALSE(run_version(3));
+    EXPECT_EQ(plc->header.test_stamp, value);
+  }
+}
+
+TEST_F(ConfigMarkTest, ARefusedMarkBlocksNoCommand) {
+  plc->inject_fault = [&](uint16_t address) {
+    return address == plc->get_address(kTestStampOffset) ? std::optional(PlcFault{PlcError::kException, 2})
+                                                         : std::nullopt;
+  };
+  store_override(0, 1);
+  EXPECT_TRUE(run_version(2));
+  run_for(120s);
+  EXPECT_TRUE(plc->pumps[0].is_driven && plc->pumps[0].is_running);
+  EXPECT_EQ(plc->pumps[0].trip_count, 0);
+}
+
+}  // namespace
+}  // namespace stormmesh::test
