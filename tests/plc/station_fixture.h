@@ -145,6 +145,7 @@ class StationTest : public testing::Test, FieldIo, Radio, Backhaul, Observer, Di
     return events;
   }
 
+  MeshView get_mesh_view() const { return loop_->get_controller().get_mesh().get_view(plc->read_time()); }
   bool end_control() const { return loop_->end_control(); }
   bool needs_reboot() const { return loop_->needs_reboot(); }
   size_t count_running_pumps() const { return std::ranges::count_if(plc->pumps, &TestPlc::Pump::is_running); }
@@ -192,6 +193,7 @@ class StationTest : public testing::Test, FieldIo, Radio, Backhaul, Observer, Di
   int uplink_frame_count = 0;
   bool is_sync_failing = false;
   std::function<bool(uint64_t offset, size_t size)> is_read_failing;
+  std::function<std::optional<RadioFrame>()> receive_next_frame;  // Called once.
 
  private:
   const TimedSample* read_sample() override { return io_->read_sample(plc->now_ms); }
@@ -209,7 +211,9 @@ class StationTest : public testing::Test, FieldIo, Radio, Backhaul, Observer, Di
     return !is_sync_failing;
   }
 
-  std::optional<RadioFrame> receive_frame() override { return std::nullopt; }
+  std::optional<RadioFrame> receive_frame() override {
+    return receive_next_frame ? std::exchange(receive_next_frame, {})() : std::nullopt;
+  }
   bool can_transmit() override { return true; }
   std::span<uint8_t, kMaxPayloadSize> get_transmit_buffer() override { return frame_; }
   void transmit_frame(Instant /*built_at*/, std::span<const uint8_t> payload) override {

@@ -49,15 +49,19 @@ class SiteLoop final : private Platform {
   void poll() {
     // Each frame or message may sync the disk, so a queue of them must not keep a due sample waiting.
     const Instant input_deadline = read_time() + kMaxInputTime;
-    while (const std::optional<RadioFrame> frame = devices_.get_radio().receive_frame()) {
-      handle_frame(*frame);
+    // P1: the time precedes the device's reading of an age, so a pause between the two makes the input older.
+    for (Instant now = read_time();
+         const std::optional<RadioFrame> frame = devices_.get_radio().receive_frame(); now = read_time()) {
+      handle_frame(*frame, now);
       if (read_time() >= input_deadline) {
         poll_sample();
       }
     }
     ReplicaBatch batch(devices_.get_disk());
-    while (const std::optional<BackhaulMessage> message = devices_.get_backhaul().receive_message()) {
-      handle_queued_backhaul(*message, batch);
+    for (Instant now = read_time();
+         const std::optional<BackhaulMessage> message = devices_.get_backhaul().receive_message();
+         now = read_time()) {
+      handle_queued_backhaul(*message, now, batch);
       if (read_time() >= input_deadline) {
         poll_sample();
       }
@@ -70,15 +74,8 @@ class SiteLoop final : private Platform {
   }
 
   // The four steps of poll(), for a host that knows which one is due.
-  void handle_frame(const RadioFrame& frame) {
-    controller_.handle_frame(read_time(), frame.neighbour_index, frame.payload, frame.age);
-    devices_.get_observer().observe_traffic(controller_);
-  }
-
-  void handle_backhaul(const BackhaulMessage& message) {
-    controller_.handle_backhaul(read_time(), message.payload, message.age);
-    devices_.get_observer().observe_traffic(controller_);
-  }
+  void handle_frame(const RadioFrame& frame) { handle_frame(frame, read_time()); }
+  void handle_backhaul(const BackhaulMessage& message) { handle_backhaul(message, read_time()); }
 
   void handle_sample(const Sample& sample, Instant sampled_at) {
     last_sample_ms_ = sample.time_ms;
@@ -155,7 +152,17 @@ class SiteLoop final : private Platform {
     }
   }
 
-  void handle_queued_backhaul(const BackhaulMessage& message, ReplicaBatch& batch) {
+  void handle_frame(const RadioFrame& frame, Instant now) {
+    controller_.handle_frame(now, frame.neighbour_index, frame.payload, frame.age);
+    devices_.get_observer().observe_traffic(controller_);
+  }
+
+  void handle_backhaul(const BackhaulMessage& message, Instant now) {
+    controller_.handle_backhaul(now, message.payload, message.age);
+    devices_.get_observer().observe_traffic(controller_);
+  }
+
+  void handle_queued_backhaul(const BackhaulMessage& message, Instant now, ReplicaBatch& batch) {
     const bool is_replica_request = !message.payload.empty() && message.payload[0] == kReplicaFrameTag;
     const bool is_write = is_replica_request && message.payload.size() == kMaxReplicaMessageSize;
     // A read must return only durable blocks.
@@ -163,7 +170,7 @@ class SiteLoop final : private Platform {
       batch.commit_writes(devices_.get_backhaul());
     }
     batch_ = is_write ? &batch : nullptr;
-    handle_backhaul(message);
+    handle_backhaul(message, now);
     batch_ = nullptr;
   }
 
