@@ -18,6 +18,7 @@ CUT_OUT_DELAY_MS = 10_000
 HOUR_MS = 3_600_000
 MAX_AGE_MS = 2**31 - 1
 SLOT_COUNT = 4
+MIN_RUNNING_POSITION = 0.05  # Above the offset of a stopped pump's speed feedback.
 
 
 def pack_registers(layout: str, *values: float) -> list[int]:
@@ -120,7 +121,7 @@ class Actuator:
     def count_starts(self, elapsed_ms: int) -> None:
         self.run_state_age_ms = advance_age(self.run_state_age_ms, elapsed_ms)
         self.start_ages_ms = [age + elapsed_ms for age in self.start_ages_ms if age + elapsed_ms < HOUR_MS]
-        is_running = self.is_pump and self.position > 0
+        is_running = self.is_pump and self.position >= MIN_RUNNING_POSITION
         if is_running != self.was_running:
             self.was_running, self.run_state_age_ms = is_running, 0
             self.start_ages_ms += [0] if is_running else []

@@ -157,7 +157,7 @@ FUNCTION RunActuator : BOOL
   FOR Index := 0 TO Kept.StartCount - 1 DO
     Kept.StartAges[Index] := Kept.StartAges[Index] + Elapsed;
   END_FOR;
-  IsRunning := IsPump AND Position > 0.0;
+  IsRunning := IsPump AND Position >= 0.05; (* Above the offset of a stopped pump's speed feedback. *)
   WHILE Kept.StartCount > 0 AND (Kept.StartAges[0] >= 3600000 OR Kept.StartCount = 64) DO
     Kept.StartCount := Kept.StartCount - 1;
     FOR Index := 0 TO Kept.StartCount - 1 DO
