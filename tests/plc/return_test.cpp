@@ -37,6 +37,25 @@ TEST_F(ReturnTest, ReturnsOnePumpAfterItsMinimumRunWhileAnotherIsOverridden) {
   EXPECT_THAT(list_alarm_changes(AlarmCode::kHardwareTrip), IsEmpty());
 }
 
+TEST_F(ReturnTest, ReturnsAGateThatAnObstructionKeepsFromClosing) {
+  create_station();
+  static constexpr ControlTuning kTuning{.rest_delay_s = 0};
+  config.tuning = &kTuning;
+  config.parent_index = kNoNeighbour;
+  config.rain = {};
+  actuators[0].limits.kind = ActuatorKind::kGate;
+  TestPlc::Pump& gate = plc->pumps[0];
+  gate.position_reading = 0.1F;
+  store_override(0, 0, 120s);
+  boot_controller();
+  run_for(90s);
+  ASSERT_TRUE(gate.is_driven);
+  ASSERT_THAT(list_alarm_changes(AlarmCode::kStuckActuator), ElementsAre(1));
+  run_for(60s);
+  EXPECT_FALSE(run_until(600s, [&] { return gate.is_driven; }));
+  EXPECT_EQ(gate.trip_count, 0);
+}
+
 TEST_F(ReturnTest, StopsADryPumpThatAwaitsItsReturn) {
   start_overrides();
   run_for(40s);

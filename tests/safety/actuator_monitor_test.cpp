@@ -28,6 +28,17 @@ TEST(ActuatorMonitorTest, AGateThatClosesAtTheBootIsNotStuck) {
   }
 }
 
+TEST(ActuatorMonitorTest, AnActuatorThatPassesThePlcTestIsNotStuck) {
+  ActuatorMonitor gate;
+  ActuatorMonitor pump;
+  for (int index = 0; index < 10; ++index) {
+    gate.observe_position({.position = 0.025F, .target = 0, .is_driven = true}, ActuatorKind::kGate);
+    pump.observe_position({.position = 0.6F, .target = 1, .is_driven = true}, ActuatorKind::kPump);
+  }
+  EXPECT_FALSE(gate.is_stuck());
+  EXPECT_FALSE(pump.is_stuck());
+}
+
 TEST(ActuatorMonitorTest, NoiseDoesNotHideAStuckPump) {
   ActuatorMonitor monitor;
   for (int index = 0; index < 10; ++index) {

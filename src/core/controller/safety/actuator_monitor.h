@@ -63,7 +63,10 @@ class ActuatorMonitor {
     const float distance = std::fabs(reading.position - target);
     const bool is_steady_gate =
         kind == ActuatorKind::kGate && !is_latched_gate && reading.position == previous_position_;
-    const bool is_off_target = (reading.is_driven || reading.is_locked_out) &&
+    // A pump's feedback is its speed, whose full scale it need not reach.
+    const bool is_running_pump =
+        kind == ActuatorKind::kPump && target > 0 && reading.position >= kMinRunningPosition;
+    const bool is_off_target = (reading.is_driven || reading.is_locked_out) && !is_running_pump &&
                                distance > (is_steady_gate ? kSteadyGateTolerance : kTolerance);
     stall_count_ = is_off_target && distance >= min_distance_ ? stall_count_ + 1 : 0;
     previous_position_ = reading.position;
@@ -76,7 +79,8 @@ class ActuatorMonitor {
  private:
   // One period for the previous boot's last command to expire, and one between changes.
   static constexpr Duration kBootDelay = 2 * kActionPeriod;
-  static constexpr float kSteadyGateTolerance = 0.01F;
+  // Above the deadband of a positioner that passes the PLC's test.
+  static constexpr float kSteadyGateTolerance = 0.03F;
   // Covers a noisy feedback, and a gate that coasts after the sample that first shows its latch.
   static constexpr float kTolerance = kMinRunningPosition;
   // Samples without movement toward the target. A drive starts within one.

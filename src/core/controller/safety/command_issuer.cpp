@@ -4,6 +4,7 @@
 #include <array>
 #include <cmath>
 
+#include "core/controller/control/demand.h"
 #include "core/controller/event_log/last_command.h"
 #include "core/controller/invariant.h"
 
@@ -338,6 +339,15 @@ void CommandIssuer::finish_commands(bool are_durable, Platform& platform) {
   }
 }
 
+// The law gives a stuck gate no new target, but one that cannot close further may still open. The hardware
+// tries that once nothing downstream asks the site to hold water. A movement then ends the verdict.
+bool CommandIssuer::should_reopen_gate(uint8_t index, const DecisionBasis& basis) const {
+  const ActuatorReading& reading = basis.sample.actuators[index];
+  return config_.actuators[index].limits.kind == ActuatorKind::kGate &&
+         actuators_[index].monitor.is_stuck() && (!reading.is_driven || reading.position > reading.target) &&
+         convert_to_fraction(basis.view.pressure) <= kHoldingPressure;
+}
+
 Request CommandIssuer::make_request(uint8_t index, const Proposal& proposal,
                                     const DecisionBasis& basis) const {
   Request request{.setting = proposal.get_setting(index, basis.sample.actuators[index]),
@@ -345,6 +355,8 @@ Request CommandIssuer::make_request(uint8_t index, const Proposal& proposal,
                   .cause = proposal.get_cause(index)};
   if ((proposal.to_hardware >> index & 1U) != 0 || config_.actuators[index].is_left_to_model) {
     request = {.cause = proposal.handover_cause, .is_for_hardware = true};
+  } else if (should_reopen_gate(index, basis)) {
+    request = {.cause = MoveCause::kEquipmentProtection, .is_for_hardware = true};
   } else if (proposal.reason == Reason::kMesh) {
     const Duration validity = std::min(basis.view.valid_until - basis.sampled_at, kActionPeriod);
     request.valid_until_ms =

@@ -135,6 +135,7 @@ class CommandIssuer {
     uint32_t lockout_id = 0;  // Of `lockout_attempt`.
   };
 
+  bool should_reopen_gate(uint8_t index, const DecisionBasis& basis) const;
   Request make_request(uint8_t index, const Proposal& proposal, const DecisionBasis& basis) const;
   // Returns whether the guard found that the actuator needs no command. `has_returned` if the actuator was
   // unavailable at the previous decision and is not now.
