@@ -78,6 +78,14 @@ TEST_P(InvalidReadingTest, StartsAnUndrivenPumpForAnOverrideOnlyWithAValidPositi
   EXPECT_EQ(get_pump().is_running, !GetParam().position);
 }
 
+TEST_F(InvalidReadingTest, ReturnsTheActuatorIfAHighDownstreamLevelFreezes) {
+  set_reading({.downstream_depth_m = 0});
+  EXPECT_FALSE(run_until(200s, [&] { return !get_pump().is_driven; }));
+  set_reading({.downstream_depth_m = 2});
+  EXPECT_TRUE(run_until(150s, [&] { return !get_pump().is_driven; }));
+  EXPECT_THAT(list_alarm_changes(AlarmCode::kSuspectSensor), ElementsAre(1));
+}
+
 using InvalidTargetTest = StationTest;
 
 TEST_F(InvalidTargetTest, IsADefectUnderWhichALockoutApplies) {
