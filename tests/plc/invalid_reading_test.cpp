@@ -86,6 +86,25 @@ TEST_F(InvalidReadingTest, ReturnsTheActuatorIfAHighDownstreamLevelFreezes) {
   EXPECT_THAT(list_alarm_changes(AlarmCode::kSuspectSensor), ElementsAre(1));
 }
 
+using RefusedRangeTest = StationTest;
+
+TEST_F(RefusedRangeTest, ARefusedRainCounterStopsNeitherAnOverrideNorALockout) {
+  create_station();
+  config.has_rain_gauge = true;
+  plc->map.rain_gauge = kStandardRainGauge;
+  start_driven_pumps();
+  plc->inject_fault = [](uint16_t address) {
+    return address == kStandardRainGauge.counter.address ? std::optional(PlcFault{PlcError::kException, 4})
+                                                         : std::nullopt;
+  };
+  run_for(900s);
+  EXPECT_TRUE(plc->pumps[0].is_driven);
+  execute_order({.id = 2, .action = OrderAction::kLockout});
+  EXPECT_TRUE(plc->pumps[0].is_locked_out);
+  EXPECT_THAT(list_alarm_changes(AlarmCode::kRainGaugeFault), ElementsAre(1));
+  EXPECT_THAT(list_alarm_changes(AlarmCode::kPlcFailure), IsEmpty());
+}
+
 using InvalidTargetTest = StationTest;
 
 TEST_F(InvalidTargetTest, IsADefectUnderWhichALockoutApplies) {

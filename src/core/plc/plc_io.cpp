@@ -37,6 +37,12 @@ float decode_level_m(double level_m) {
   return level_m >= kMinLevelM ? static_cast<float>(std::clamp(level_m, 0.0, kMaxLevelM)) : kFaultyLevelM;
 }
 
+// The higher codes say that the PLC is busy or out of reach, and nothing of the registers.
+bool is_refusal(const std::optional<PlcFault>& fault) {
+  constexpr uint32_t kDeviceFailureCode = 4;
+  return fault && fault->error == PlcError::kException && fault->value <= kDeviceFailureCode;
+}
+
 bool is_setting(float value) { return value >= 0 && value <= 1; }
 
 // The controller takes every change of position for a move, so noise would hide a stuck gate and use up the
@@ -153,7 +159,8 @@ PlcActuatorStatus PlcIo::decode_status(size_t index) {
              : decode_control_registers<PlcActuatorStatus>(get_status_offset(index));
 }
 
-// Reads either the control block's ranges or the others. After a fault, none of their registers count.
+// Reads either the control block's ranges or the others. After a fault, none of their registers count. A
+// refused range of readings is no fault while the PLC answers another, and makes only its own values invalid.
 std::optional<PlcFault> PlcIo::read_ranges(bool is_control_block) {
   const std::optional<RequestRange> delimiter =
       client_.needs_delimiters() ? image_.find_delimiter() : std::nullopt;
@@ -166,7 +173,7 @@ std::optional<PlcFault> PlcIo::read_ranges(bool is_control_block) {
   };
   std::optional<PlcFault> fault = delimiter ? read_delimiter() : std::nullopt;
   std::span<uint16_t> delimiter_registers;
-  for (const RegisterImage::Range& range : image_.get_ranges()) {
+  for (RegisterImage::Range& range : image_.get_ranges()) {
     if (fault || range.is_control_block != is_control_block) {
       continue;
     }
@@ -175,6 +182,10 @@ std::optional<PlcFault> PlcIo::read_ranges(bool is_control_block) {
       continue;
     }
     fault = client_.read_registers(range.table, range.address, range.registers);
+    range.is_refused = !is_control_block && is_refusal(fault);
+    if (range.is_refused) {
+      refusal_ = std::exchange(fault, std::nullopt);
+    }
     if (range.is_control_block && range.address == layout_.control_block) {
       header_received_ms_ = read_clock_ms() + 1;  // Rounded up.
     }
@@ -187,7 +198,11 @@ std::optional<PlcFault> PlcIo::read_ranges(bool is_control_block) {
   if (!fault) {
     client_.confirm_sequence();
   }
-  return fault;
+  const bool is_all_refused =
+      !is_control_block && !header_ && std::ranges::all_of(image_.get_ranges(), [](const auto& range) {
+        return range.is_refused || range.is_control_block;
+      });
+  return !fault && is_all_refused ? refusal_ : fault;
 }
 
 std::optional<PlcFault> PlcIo::read_control_block() {
@@ -329,6 +344,7 @@ const TimedSample& PlcIo::poll_sample(int64_t wall_ms) {
               .has_readings = false,
               .follows_gap = follows_gap},
              Instant(Duration(time_ms))};
+  refusal_.reset();
   read_fault_ = read_image(start_ms);
   if (!read_fault_) {
     for (size_t index = 0; index < actuators_.size(); ++index) {
@@ -336,6 +352,7 @@ const TimedSample& PlcIo::poll_sample(int64_t wall_ms) {
     }
     decode_readings();
     read_duration_ms_ = received_ms_ - start_ms;
+    read_fault_ = refusal_;
   }
   return sample_;
 }
@@ -376,16 +393,23 @@ void PlcIo::decode_readings() {
         return point && std::fabs(total_m3) <= kMaxTotalM3 ? std::llround(total_m3 * 1e6) : kNoReadingMl;
       });
   const auto decode_status = [&](const std::optional<StatusPoint>& status) {
-    return static_cast<uint16_t>(status ? decode_point(make_register_point(*status)) : 0);
+    return status ? decode_point(make_register_point(*status)) : 0;
   };
-  std::ranges::transform(
-      layout_.totalisers, meter_qualities_.begin(), [&](const std::optional<RegisterPoint>& point) {
-        return point ? MeterQuality{decode_status(point->reset_counter), decode_status(point->fault) != 0}
-                     : MeterQuality{};
-      });
+  for (size_t index = 0; index < layout_.totalisers.size(); ++index) {
+    if (const std::optional<RegisterPoint>& point = layout_.totalisers[index]) {
+      const double reset_count = decode_status(point->reset_counter);
+      const double fault = decode_status(point->fault);
+      if (std::isnan(reset_count + fault)) {
+        totalisers_ml_[index] = kNoReadingMl;
+      } else {
+        meter_qualities_[index] = {static_cast<uint16_t>(reset_count), fault != 0};
+      }
+    }
+  }
   Sample& sample = sample_.sample;
   sample.depth_m = decode_level_m(decode_point(layout_.level));
-  if (const RainGaugePoints* gauge = layout_.rain_gauge) {
+  if (const RainGaugePoints* gauge = layout_.rain_gauge;
+      gauge != nullptr && !image_.is_refused(gauge->counter)) {
     sample.rain_um = decode_rain_um(*gauge, image_.find_registers(gauge->counter), layout_.order);
   }
   sample.actuators = actuators_;
@@ -395,7 +419,9 @@ void PlcIo::decode_readings() {
 }
 
 double PlcIo::decode_point(const RegisterPoint& point) {
-  return point.decode_value(image_.find_registers(point), layout_.order);
+  return refusal_ && image_.is_refused(point)
+             ? std::nan("")
+             : point.decode_value(image_.find_registers(point), layout_.order);
 }
 
 // No value of one register discards the sample, which lockouts and the log of spills need.

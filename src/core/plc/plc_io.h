@@ -50,7 +50,7 @@ class PlcIo {
   void store_synced_key(RecordKey key);
   void send_heartbeat();
 
-  // Why the last boot or sample failed, and why the last write did.
+  // Why the last boot or sample failed, or lacks some readings, and why the last write did.
   const std::optional<PlcFault>& get_read_fault() const { return read_fault_; }
   const std::optional<PlcFault>& get_write_fault() const { return write_fault_; }
   // Whether the cause may be a request that came too soon, which further cycles correct.
@@ -95,6 +95,7 @@ class PlcIo {
   std::optional<uint32_t>
       plc_clock_ms_;  // The last value of the PLC's clock, first seen at `clock_change_ms_`.
   std::optional<PlcFault> read_fault_;
+  std::optional<PlcFault> refusal_;  // Of a range of readings, in the last sample.
   std::optional<PlcFault> write_fault_;
   std::optional<PlcFault> defect_;
   Version1Adapter version1_;

@@ -134,6 +134,12 @@ std::optional<RequestRange> RegisterImage::find_delimiter() const {
   return std::nullopt;
 }
 
+bool RegisterImage::is_refused(const RegisterPoint& point) const {
+  return std::ranges::any_of(ranges_, [&](const Range& range) {
+    return range.is_refused && contains(range, point.table, point.address, point.get_register_count());
+  });
+}
+
 std::span<uint16_t> RegisterImage::find_registers(RegisterTable table, size_t address, size_t count) {
   const auto range = std::ranges::find_if(
       ranges_, [&](const Range& candidate) { return contains(candidate, table, address, count); });

@@ -19,6 +19,7 @@ class RegisterImage {
     size_t address = 0;
     std::span<uint16_t> registers;
     bool is_control_block = false;
+    bool is_refused = false;  // The PLC answered its last request with an exception.
 
     size_t get_end() const { return address + registers.size(); }
   };
@@ -34,6 +35,7 @@ class RegisterImage {
   std::span<uint16_t> find_registers(const RegisterPoint& point) {
     return find_registers(point.table, point.address, point.get_register_count());
   }
+  bool is_refused(const RegisterPoint& point) const;
   // See ModbusClient::needs_delimiters. It may be a whole range, whose response size no other range has.
   std::optional<RequestRange> find_delimiter() const;
 
