@@ -51,6 +51,18 @@ TEST_F(ConfigMarkTest, NoVersionMakesAnUntestedPlcPass) {
   }
 }
 
+TEST_F(ConfigMarkTest, AnotherSitesPlcGetsNoWriteAndOneWithOtherCutOutsTakesLockouts) {
+  constexpr uint32_t kFormerStamp = 0x12345679;
+  plc->map.site_stamps = {kTestStamp, kFormerStamp};
+  for (const uint32_t stamp : {0x7654'3211U, kFormerStamp}) {
+    plc->header.test_stamp = stamp;
+    EXPECT_FALSE(run_version(2));
+    execute_order({.id = 1, .action = OrderAction::kLockout});
+    EXPECT_EQ(plc->pumps[0].is_locked_out, stamp == kFormerStamp);
+    EXPECT_EQ(plc->write_count > 0, stamp == kFormerStamp);
+  }
+}
+
 TEST_F(ConfigMarkTest, ARefusedMarkBlocksNoCommand) {
   plc->inject_fault = [&](uint16_t address) {
     return address == plc->get_address(kTestStampOffset) ? std::optional(PlcFault{PlcError::kException, 2})

@@ -127,6 +127,14 @@ std::optional<PlcFault> PlcIo::check_header(const PlcHeader& header) const {
   return std::nullopt;
 }
 
+// Every test stamp is odd. A new program and an unfinished test leave an even value.
+bool PlcIo::is_other_site(const PlcHeader& header) const {
+  return header.version == kControlBlockVersion && header.test_stamp % 2 == 1 &&
+         !layout_.site_stamps.empty() && std::ranges::none_of(layout_.site_stamps, [&](uint32_t stamp) {
+           return ConfigMark::decode_register(header.test_stamp, stamp).has_value();
+         });
+}
+
 std::optional<PlcFault> PlcIo::find_defect(const PlcHeader& header) {
   const std::optional<ConfigMark> mark = ConfigMark::decode_register(header.test_stamp, layout_.test_stamp);
   if (mark && mark->supersedes(layout_.config_mark)) {
@@ -212,7 +220,9 @@ std::optional<PlcFault> PlcIo::read_control_block() {
   }
   const auto header = decode_control_registers<PlcHeader>(0);
   const std::optional<PlcFault> fault = check_header(header);
-  if (!fault) {
+  if (!fault && is_other_site(header)) {
+    defect_ = PlcFault{PlcError::kOtherSite};
+  } else if (!fault) {
     header_ = header;
     defect_ = find_defect(header);
   }
@@ -243,8 +253,10 @@ std::optional<uint32_t> PlcIo::read_last_epoch() {
   }
   client_.start_cycle();
   read_fault_ = read_control_block();
-  return header_ ? std::optional(std::max(header_->boot_count, decode_last_key_epoch(*header_)))
-                 : std::nullopt;
+  if (read_fault_) {
+    return std::nullopt;
+  }
+  return header_ ? std::max(header_->boot_count, decode_last_key_epoch(*header_)) : 0;
 }
 
 std::optional<BootState> PlcIo::start_boot(uint32_t last_epoch) {
@@ -254,7 +266,7 @@ std::optional<BootState> PlcIo::start_boot(uint32_t last_epoch) {
   client_.start_cycle();
   read_fault_ = read_control_block();
   if (!header_) {
-    return std::nullopt;
+    return read_fault_ ? std::nullopt : std::optional(BootState{.epoch = last_epoch + 1, .may_drive = false});
   }
   const RecordKey synced_key = decode_synced_key(*header_);
   uint32_t boot_count = header_->boot_count;
@@ -361,7 +373,7 @@ std::optional<PlcFault> PlcIo::read_image(int64_t start_ms) {
   client_.start_cycle();
   if (layout_.control_block) {
     std::optional<PlcFault> fault = read_control_block();
-    fault = fault ? fault : check_plc_clock(start_ms);
+    fault = fault || !header_ ? fault : check_plc_clock(start_ms);
     if (fault) {
       header_.reset();
       return fault;

@@ -91,6 +91,7 @@ struct RegisterLayout {
   uint8_t cut_out_mask = 0;  // Bit i is set if actuator i is a pump that must not run dry.
   uint32_t test_stamp = 0;   // What the PLC shows once it has passed its test for this site.
   ConfigMark config_mark;
+  std::span<const uint32_t> site_stamps;  // The same site's test stamps, with any cut-outs.
 };
 
 }  // namespace stormmesh

@@ -72,6 +72,9 @@ std::string describe_error(const PlcFault& fault) {
       return fmt::format("actuator {} has a dry_run_depth_m and no cut-out fitted", fault.value);
     case PlcError::kUntested:
       return "the PLC has not passed `stormmesh-controller --test-plc` for this site";
+    case PlcError::kOtherSite:
+      return "the PLC has passed `stormmesh-controller --test-plc` for another site; check its address and "
+             "unit id";
     case PlcError::kOutdatedConfig:
       return fmt::format(
           "the PLC has been driven under version {} of this site's file, so version {} is "
