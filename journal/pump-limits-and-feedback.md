@@ -1,0 +1,23 @@
+# A pump's limits did not hold while its feedback lagged
+
+**Found by** testers (SF3, TC6, TC7). With a soft stop of 20 s, a pump was started 10 s after its stop and stopped 30 s later. With an offset of 0.003 in its feedback, it got 10 starts in 20 minutes.
+A takeover restarted a pump 3 s after the PLC's own logic had stopped it.
+
+**Cause.** The guard took a driven pump's state from its target, but the time in that state and the count of starts from the PLC. The reference programs derive both from `position > 0`.
+
+**Fix.** `PumpRunTracker` in the PLC driver dates and counts each switch that it sees, and the sample has the stricter of its figures and the PLC's. So the guard and the law see one history.
+At a boot it assumes the latest time that the registers allow. The guard does not keep an undriven pump running whose feedback is moving below full speed. The reference programs count from 5%.
+
+| option | why not |
+| --- | --- |
+| Change only the reference programs | A PLC in the field keeps its program, and may have no run signal. |
+| Use the age of the last change while target and feedback disagree | The feedback is between 0 and 5% for 1 s of a 20 s ramp, where they agree and the PLC has seen no stop. It fixes no count. |
+| Count the rest from the end of the ramp | A feedback that sticks would block a start at the flood level, and needs another timeout. |
+
+**Tests.** `tests/plc/pump_limits_test.cpp`, with ramps of 20, 31 and 90 s, a late feedback, an offset and a boot.
+
+**Result.** Rests of 70 to 90 s and runs of at least 130 s in the testers' scripts.
+
+**Cost.** After a boot, a stop or a start may wait up to one minimum run or rest longer.
+
+**What is left.** A boot forgets the controller's count. It matters only with a PLC that misses starts: one that counts from 0, or a ramp longer than the minimum rest.
