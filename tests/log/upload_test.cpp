@@ -115,6 +115,26 @@ TEST(Upload, P2RoutesAroundADeadRelayAndBack) {
   expect_complete_logs(network);
 }
 
+TEST(Upload, FramesThatWaitedThroughAPauseDoNotDelayADetour) {
+  NetworkPlan plan = make_chain_plan(9);
+  plan.links.emplace_back(8, 0);
+  TestNetwork network(plan);
+  std::vector<uint8_t> frame;
+  network.alter_packet = [&](SiteIndex sender, std::vector<uint8_t>& packet) {
+    frame = sender == 1 && LinkFrameReader(packet).is_valid() ? packet : frame;
+  };
+  start_storm(network);
+  network.run_for(600);
+  network.sites[1].stop();
+  network.run_for(40);
+  for (int64_t waited_ms = 360'000; waited_ms > 0; waited_ms -= 60'000) {
+    network.sites[2].uplink->handle_frame(Instant{Duration{network.now_ms}}, 0, frame, Duration{waited_ms});
+  }
+  const RecordKey key = network.sites[2].log->get_last_key();
+  network.run_for(1500);
+  EXPECT_GT(get_stored_key(network, 2), key);
+}
+
 TEST(Upload, ARouteThatReversesMultipliesNoItem) {
   NetworkPlan plan = make_chain_plan(9);
   plan.links.emplace_back(8, 0);

@@ -11,6 +11,9 @@ constexpr int64_t kCycleMs = kSamplePeriod.count();
 // A round trip at 5 s a hop, with the acknowledgement held for one wave step. Slower hops raise it.
 constexpr uint8_t kMinTimeoutCycles = 4;
 constexpr uint8_t kMaxTimeoutCycles = 100;
+// In one cycle. The frames that waited through a pause all arrive in the same one, and a slow hop's keep
+// coming.
+constexpr uint8_t kMaxTimeoutRiseCycles = 2;
 // A next hop is abandoned after a number of unanswered attempts: three times the longest recent run that it
 // did answer in the end, within these bounds. A route change sends a spool again, and long loss bursts would
 // otherwise cause them faster than logs get through.
@@ -183,10 +186,7 @@ void UploadLink::handle_neighbour_frame(int64_t now_ms, uint8_t neighbour_index,
     handle_route_change(previous_next_hop_index);
   }
   if (is_next_hop(neighbour_index)) {
-    // Rises at once and falls slowly, since an early timeout sends items twice.
-    const int64_t round_trip_cycles = (2 * waited.count() + kWaveStepMs + kCycleMs / 2) / kCycleMs;
-    timeout_cycles_ = std::clamp<int64_t>(std::max<int64_t>(round_trip_cycles, timeout_cycles_ - 1),
-                                          kMinTimeoutCycles, kMaxTimeoutCycles);
+    adapt_timeout(now_ms, waited);
     handle_receiver_frame(now_ms, frame);
   } else if (header.next_hop != router_.get_site()) {
     header_addressees_ |= header.hop_count > router_.get_hop_count() + 1 ? kAllAddressBits : 0;
@@ -196,6 +196,15 @@ void UploadLink::handle_neighbour_frame(int64_t now_ms, uint8_t neighbour_index,
     // The sender's route is out of date, and its items might circle.
     header_addressees_ = kAllAddressBits;
   }
+}
+
+// It rises faster than it falls, since an early timeout sends items twice.
+void UploadLink::adapt_timeout(int64_t now_ms, Duration waited) {
+  const int64_t round_trip_cycles = (2 * waited.count() + kWaveStepMs + kCycleMs / 2) / kCycleMs;
+  const int64_t rise_cycles = now_ms / kCycleMs == last_received_ms_ / kCycleMs ? 0 : kMaxTimeoutRiseCycles;
+  timeout_cycles_ = std::clamp<int64_t>(
+      std::clamp<int64_t>(round_trip_cycles, timeout_cycles_ - 1, timeout_cycles_ + rise_cycles),
+      kMinTimeoutCycles, kMaxTimeoutCycles);
 }
 
 void UploadLink::handle_route_change(uint8_t previous_next_hop_index) {

@@ -75,6 +75,7 @@ class UploadLink {
   bool store_item(std::span<const uint8_t> item, SiteIndex sender);
   void handle_route_change(uint8_t previous_next_hop_index);
   void set_backhaul_usable(bool is_usable);
+  void adapt_timeout(int64_t now_ms, Duration waited);
   void adapt_attempt_limit();
   void commit_items(uint32_t committed_end);
   void run_timeouts();
