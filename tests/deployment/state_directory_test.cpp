@@ -97,6 +97,27 @@ TEST_F(StateDirectory, P2AReplicaMovesOutOfARingThatHasGrown) {
   EXPECT_EQ(bytes, (std::array<uint8_t, 8>{}));
 }
 
+TEST_F(StateDirectory, P2TheReplicasOfTwoHistoriansMoveOutOfARingThatHasGrown) {
+  SiteConfig site = make_config(1).site;
+  FileDisk disk(log_path);
+  const auto get_offset = [&](uint8_t historian_index) {
+    return get_replica_offset(site.log) + uint64_t{kReplicaStride} * historian_index * kReplicaBlockSize;
+  };
+  disk.reserve(get_offset(1) + uint64_t{kReplicaBlockCount} * kReplicaBlockSize);
+  for (const uint8_t index : {0, 1}) {
+    disk.write(get_offset(index), std::array<uint8_t, 8>{3, 0, 0, 0, 0, 0, 20, index});
+  }
+  site.log.record_capacity *= 4;
+  for (int boot = 0; boot < 2; ++boot) {
+    move_replica_behind_ring(disk, site);
+    for (const uint8_t index : {0, 1}) {
+      std::array<uint8_t, 8> bytes{};
+      disk.read(get_offset(index), bytes);
+      EXPECT_EQ(bytes, (std::array<uint8_t, 8>{3, 0, 0, 0, 0, 0, 20, index}));
+    }
+  }
+}
+
 TEST_F(StateDirectory, P2AWrappedSpoolGrowsWithItsItemsAndLeavesTheRingInPlace) {
   SiteConfig site = make_config(1).site;
   site.log.spool_capacity = 33;  // A later slot then lies in both files.

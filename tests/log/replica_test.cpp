@@ -766,6 +766,30 @@ TEST(KeySet, AgreesWithASetOfSingleKeys) {
   }
 }
 
+TEST(OrderCopies, DoNotFillAGatewaysRingWhileNothingIsAcknowledged) {
+  NetworkPlan plan = make_chain_plan(16);
+  plan.record_capacity = 500;
+  TestNetwork network(plan);
+  network.run_for(900);
+  network.alter_packet = [&](SiteIndex /*sender*/, std::vector<uint8_t>& packet) {
+    packet.resize(packet[0] == kReplicaFrameTag ? 1 : packet.size());
+  };
+  for (SiteIndex site = 1; site < plan.site_count; ++site) {
+    for (const char* author : {"a", "b", "c", "d"}) {
+      ASSERT_TRUE(
+          network.historian->submit_order(network.now_ms, {site, 0, OrderAction::kLockout, 0, 0, author}));
+    }
+  }
+  for (int elapsed_s = 0; elapsed_s < 450; elapsed_s += 5) {
+    network.run_for(5);
+    ASSERT_TRUE(network.sites[0].log->is_healthy()) << elapsed_s;
+  }
+  network.alter_packet = {};
+  network.run_for(7200);
+  EXPECT_THAT(HistorianReader(network.get_database_path()).read_orders(),
+              testing::Each(testing::Field(&StoredOrder::state, OrderState::kAcknowledged)));
+}
+
 TEST(BadReplicaPage, P2ItStopsNoLogBehindTheOnlyGateway) {
   TestNetwork network(make_chain_plan(3));
   start_storm(network);

@@ -10,6 +10,7 @@
 #include "core/controller/disk_reads.h"
 #include "core/controller/event_log/disk_layout.h"
 #include "core/controller/uplink/spool.h"
+#include "core/protocol/endpoint.h"
 #include "core/protocol/replica_frame.h"
 #include "platform/crypto/log_keys.h"
 #include "platform/drivers/diagnostics.h"
@@ -121,29 +122,38 @@ void claim_state_directory(const std::filesystem::path& directory, const Control
   }
 }
 
+// The file ends with the replica of its last historian.
 void move_replica_behind_ring(FileDisk& log_disk, const SiteConfig& site) {
-  constexpr off_t kReplicaSize = off_t{kReplicaBlockCount} * kReplicaBlockSize;
   const int file = log_disk.get_file().get();
-  const off_t old_offset = lseek(file, 0, SEEK_END) - kReplicaSize;
-  const uint64_t new_offset = get_replica_offset(site.log);
-  std::array<uint8_t, kReplicaBlockSize> block{};
-  if (old_offset <= 0 || std::cmp_greater_equal(old_offset, new_offset)) {
+  const off_t file_size = lseek(file, 0, SEEK_END);
+  const auto new_offset = static_cast<off_t>(get_replica_offset(site.log));
+  std::array<off_t, kMaxHistorianCount> old_offsets{};  // Ascending, for each possible number of replicas.
+  for (off_t index = std::ssize(old_offsets); off_t & offset : old_offsets) {
+    offset = file_size - (--index * kReplicaStride + kReplicaBlockCount) * off_t{kReplicaBlockSize};
+  }
+  if (std::ranges::count(old_offsets, new_offset) > 0) {
     return;
   }
   // The larger ring would overwrite a replica that is left behind.
-  const auto read_replica = [&](std::span<uint8_t> bytes) {
-    if (!read_with_retries(log_disk, old_offset, bytes)) {
+  const auto read_bytes = [&](off_t offset, size_t size) {
+    std::vector<uint8_t> bytes(size);
+    if (!read_with_retries(log_disk, offset, bytes)) {
       throw std::system_error(errno, std::generic_category(), "cannot read the replica in the log file");
     }
+    return bytes;
   };
-  read_replica(block);
-  if (!is_first_replica_block(block, site.site)) {
+  const auto* old_offset = std::ranges::find_if(old_offsets, [&](off_t offset) {
+    return offset > 0 && offset < new_offset &&
+           is_first_replica_block(
+               std::span<const uint8_t>(read_bytes(offset, kReplicaBlockSize)).first<kReplicaBlockSize>(),
+               site.site);
+  });
+  if (old_offset == old_offsets.end()) {
     return;
   }
-  std::vector<uint8_t> replica(kReplicaSize);
-  read_replica(replica);
-  if (ftruncate(file, old_offset) != 0 || !log_disk.reserve(new_offset) ||
-      !log_disk.write(new_offset, replica) || !log_disk.sync()) {
+  const std::vector<uint8_t> replicas = read_bytes(*old_offset, file_size - *old_offset);
+  if (ftruncate(file, *old_offset) != 0 || !log_disk.reserve(new_offset) ||
+      !log_disk.write(new_offset, replicas) || !log_disk.sync()) {
     log_line("warning: the replica could not be moved behind the larger ring");
   }
 }

@@ -226,6 +226,10 @@ bool OrderBook::log_orders(const Sample& sample, EventLog& log) {
 // The historian asks again for a copy that is missing or incomplete.
 bool OrderBook::log_copies(int64_t time_ms, EventLog& log) {
   const std::span<const SignedOrder> orders = copies_.first(std::exchange(copy_count_, 0));
+  // A full ring would stop this site's own control, so copies leave the last quarter of it free.
+  if (log.get_free_count() < log.get_capacity() / 4) {
+    return false;
+  }
   for (const SignedOrder& order : orders) {
     const OrderCopy words = encode_order_copy(order);
     for (size_t index = 0; index < words.size(); ++index) {
