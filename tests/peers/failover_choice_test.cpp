@@ -51,5 +51,29 @@ TEST(StoreSelectorTest, AReaderLeavesAStoreOnlyForABetterOne) {
   EXPECT_EQ(select_index(stopped, catching_up), 0);
 }
 
+TEST(StoreSelectorTest, AClockThatIsAheadDoesNotOutrankAStoresHealth) {
+  const StoreHealth good{.heartbeat_ms = 900'000, .status_times_ms = {800'000, 800'000}};
+  const StoreHealth cut_off{.heartbeat_ms = 910'000, .status_times_ms = {600'000, 600'000}};
+  StoreHealth catching_up = good;
+  catching_up.heartbeat_ms = 910'000;
+  catching_up.is_catching_up = true;
+  for (const StoreHealth& worse : {cut_off, catching_up}) {
+    EXPECT_EQ(select_best_store(std::array{std::optional(worse), std::optional(good)}, 0, 1), 1);
+  }
+}
+
+TEST(StoreSelectorTest, AReaderLeavesAStoreThatHasLostOneSiteWhichAnotherHears) {
+  StoreHealth hearing{.status_times_ms = std::vector<int64_t>(100, 800'000)};
+  hearing.is_unreachable.resize(100);
+  StoreHealth missing = hearing;
+  missing.is_unreachable[7] = true;
+  const auto select_index = [&] {
+    return select_best_store(std::array{std::optional(missing), std::optional(hearing)}, 0, 1);
+  };
+  EXPECT_EQ(select_index(), 0) << "the site may be down, which the other has yet to notice";
+  missing.status_times_ms[7] = 700'000;
+  EXPECT_EQ(select_index(), 1);
+}
+
 }  // namespace
 }  // namespace stormmesh

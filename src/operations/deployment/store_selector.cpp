@@ -14,7 +14,7 @@ constexpr std::chrono::seconds kReadingPeriod{1};
 // In real time. It is below the time after which the dashboard calls a historian stopped.
 constexpr std::chrono::seconds kCommitTimeout{4};
 // A historian that lacks newer statuses of more than one site in this many is cut off from a gateway. Fewer
-// may be lost messages.
+// may be lost messages, unless it finds those sites unreachable.
 constexpr size_t kStaleSiteDivisor = 10;
 
 std::optional<StoreHealth> read_health(const StoreLocation& location, uint32_t deployment_id) {
@@ -26,7 +26,8 @@ std::optional<StoreHealth> read_health(const StoreLocation& location, uint32_t d
     StoreHealth health{.heartbeat_ms = completeness.heartbeat_ms,
                        .is_catching_up = completeness.is_catching_up};
     for (const SiteStatus& status : reader.read_statuses()) {
-      health.status_times_ms.push_back(status.time_ms.value_or(0));
+      health.status_times_ms.push_back(status.time_ms ? *status.time_ms + status.clock_lead_ms : 0);
+      health.is_unreachable.push_back(status.reachability != Reachability::kReachable);
     }
     return health;
   } catch (const std::runtime_error&) {
@@ -43,24 +44,44 @@ bool lacks_statuses(const StoreHealth& store, const StoreHealth& other) {
   return stale_count * kStaleSiteDivisor > site_count;
 }
 
+// The sites that `store` finds unreachable, and from which `other` has heard since.
+size_t count_missed_sites(const StoreHealth& store, const StoreHealth& other) {
+  size_t count = 0;
+  for (size_t site = 0; site < std::min(store.is_unreachable.size(), other.is_unreachable.size()); ++site) {
+    count += store.is_unreachable[site] && !other.is_unreachable[site] &&
+                     other.status_times_ms[site] > store.status_times_ms[site]
+                 ? 1
+                 : 0;
+  }
+  return count;
+}
+
+// It has stopped, or its clock is behind.
+bool has_older_heartbeat(const StoreHealth& store, const StoreHealth& other, double clock_speed) {
+  return static_cast<double>(other.heartbeat_ms - store.heartbeat_ms) >
+         clock_speed * std::chrono::duration<double, std::milli>(kCommitTimeout).count();
+}
+
 }  // namespace
 
+// The heartbeats are on different clocks, so between running historians they only break a tie.
 size_t select_best_store(std::span<const std::optional<StoreHealth>> stores, size_t current_index,
                          double clock_speed) {
-  const double max_lag_ms = clock_speed * std::chrono::duration<double, std::milli>(kCommitTimeout).count();
   const auto compute_rank = [&](size_t index) {
     const std::optional<StoreHealth>& store = stores[index];
-    bool has_stopped = false;
+    bool is_older = false;
     bool is_cut_off = false;
+    size_t missed_count = 0;
     for (const std::optional<StoreHealth>& other : stores) {
-      if (store && other && other->is_advancing >= store->is_advancing) {
-        has_stopped |= other->is_advancing > store->is_advancing ||
-                       static_cast<double>(other->heartbeat_ms - store->heartbeat_ms) > max_lag_ms;
+      if (store && other && other->is_advancing == store->is_advancing) {
+        is_older |= has_older_heartbeat(*store, *other, clock_speed);
         is_cut_off |= lacks_statuses(*store, *other);
+        missed_count = std::max(missed_count, count_missed_sites(*store, *other));
       }
     }
-    return std::tuple(!store, store && !store->is_advancing, has_stopped, store && store->is_catching_up,
-                      is_cut_off, index != current_index);
+    const bool has_stopped = store && !store->is_advancing;
+    return std::tuple(!store, has_stopped, has_stopped && is_older, store && store->is_catching_up,
+                      is_cut_off, missed_count, is_older, index != current_index);
   };
   size_t best_index = 0;
   for (size_t index = 1; index < stores.size(); ++index) {
@@ -74,7 +95,8 @@ StoreSelector::StoreSelector(const Deployment& deployment)
       deployment_id_(deployment.get_record().deployment_id),
       clock_speed_(deployment.get_record().calendar.clock_speed),
       stores_(historian_indices_.size()),
-      change_times_(historian_indices_.size()) {
+      change_times_(historian_indices_.size()),
+      has_advanced_(historian_indices_.size()) {
   for (const size_t index : historian_indices_) {
     locations_.push_back(deployment.load_store_location(index));
   }
@@ -83,6 +105,22 @@ StoreSelector::StoreSelector(const Deployment& deployment)
   }
   std::unique_lock lock(mutex_);
   condition_.wait_for(lock, kCommitTimeout, [this] { return reading_count_ == threads_.size(); });
+  condition_.wait_for(lock, kCommitTimeout, [this] { return !has_lagging_store(); });
+}
+
+// Whether a store has an older heartbeat than another, and one of the two has not been seen to advance.
+bool StoreSelector::has_lagging_store() const {
+  for (size_t index = 0; index < stores_.size(); ++index) {
+    for (size_t other_index = 0; other_index < stores_.size(); ++other_index) {
+      const std::optional<StoreHealth>& store = stores_[index];
+      const std::optional<StoreHealth>& other = stores_[other_index];
+      if (store && other && has_older_heartbeat(*store, *other, clock_speed_) &&
+          !(has_advanced_[index] && has_advanced_[other_index])) {
+        return true;
+      }
+    }
+  }
+  return false;
 }
 
 void StoreSelector::monitor_store(const std::stop_token& stop, size_t index) {
@@ -92,6 +130,7 @@ void StoreSelector::monitor_store(const std::stop_token& stop, size_t index) {
     if (health &&
         (!stores_[index] || stores_[index].value_or(StoreHealth{}).heartbeat_ms != health->heartbeat_ms)) {
       change_times_[index] = std::chrono::steady_clock::now();
+      has_advanced_[index] = stores_[index].has_value();
     }
     stores_[index] = std::move(health);
     reading_count_ += is_first ? 1 : 0;

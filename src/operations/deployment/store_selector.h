@@ -20,7 +20,9 @@ struct StoreHealth {
   int64_t heartbeat_ms = 0;
   bool is_advancing = true;  // Its heartbeat has changed lately, or has been read only once.
   bool is_catching_up = false;
-  std::vector<int64_t> status_times_ms;  // By site.
+  // By site. The times are on each site's own clock, so they are the same in all stores.
+  std::vector<int64_t> status_times_ms;
+  std::vector<bool> is_unreachable;
 };
 
 // The index of the best of `stores`, which are empty if unreadable. That is `current_index` unless another is
@@ -32,13 +34,14 @@ size_t select_best_store(std::span<const std::optional<StoreHealth>> stores, siz
 // holds up no reader. Thread-safe.
 class StoreSelector {
  public:
-  // Waits briefly for the first readings.
+  // Waits briefly for the first readings, and for later ones if the heartbeats differ.
   explicit StoreSelector(const Deployment& deployment);
 
   size_t select_historian_index();
   StoreLocation select_location();
 
  private:
+  bool has_lagging_store() const;
   size_t select_store_index();
   void monitor_store(const std::stop_token& stop, size_t index);
 
@@ -46,9 +49,10 @@ class StoreSelector {
   std::vector<StoreLocation> locations_;
   uint32_t deployment_id_;
   double clock_speed_;
-  std::mutex mutex_;  // Guards the next four.
+  std::mutex mutex_;  // Guards the next five.
   std::vector<std::optional<StoreHealth>> stores_;
   std::vector<std::chrono::steady_clock::time_point> change_times_;  // Of each heartbeat.
+  std::vector<bool> has_advanced_;                                   // Since its first reading.
   size_t reading_count_ = 0;                                         // Of stores that have had their first.
   size_t current_index_ = 0;
   std::condition_variable_any condition_;
