@@ -126,6 +126,41 @@ TEST_F(Log, P2ACommitPassesOverBadSlotsWhoseOlderRecordsHideNoLaterOne) {
   }
 }
 
+TEST_F(Log, P2ARingLapsAnyPageThatFailsOnlyWrites) {
+  config.log.record_capacity = 1000;
+  const uint64_t ring_offset = get_log_offset(config.log);
+  for (uint64_t page_index = 0; page_index < 16; ++page_index) {
+    SCOPED_TRACE(page_index);
+    disk = {};
+    boot();
+    disk.unwritable_page_offset = (ring_offset / 4096 + 1 + page_index / 2) * 4096;
+    disk.caches_unwritable_page = page_index % 2 == 1;
+    std::vector<RecordKey> keys;
+    for (int round = 0; round < 500; ++round) {
+      for (uint32_t count = 1 + random.draw_index(10); count > 0; --count) {
+        keys.push_back(log->append({.kind = RecordKind::kMode}).value());
+      }
+      ASSERT_TRUE(log->commit());
+      if (random.draw_bool(0.3)) {
+        boot();
+        ASSERT_FALSE(log->has_lost_records());
+      }
+      if (round % 10 == 9) {
+        std::vector<RecordKey> read_keys;
+        LogCursor cursor = log->get_acknowledged_cursor();
+        while (const std::optional<Record> record = log->read_next(cursor)) {
+          if (record->kind == RecordKind::kMode) {
+            read_keys.push_back(record->key);
+          }
+        }
+        ASSERT_EQ(read_keys, std::exchange(keys, {})) << round;
+        log->acknowledge(cursor);
+        log->release_records(cursor.previous_key);
+      }
+    }
+  }
+}
+
 TEST_F(Log, P2AnEchoedKeyExposesARollback) {
   boot({1, 2});
   EXPECT_EQ(read_log(*log).back().detail, 1);

@@ -29,6 +29,12 @@ class TestDisk final : public Disk {
         !reserve(offset + input.size())) {
       return false;
     }
+    if (offset < unwritable_page_offset + 4096 && offset + input.size() > unwritable_page_offset) {
+      if (caches_unwritable_page) {
+        std::ranges::copy(input, &bytes[offset]);
+      }
+      return false;
+    }
     undo_log_.push_back({offset, {&bytes[offset], &bytes[offset] + input.size()}});
     std::ranges::copy(input, &bytes[offset]);
     return true;
@@ -72,6 +78,8 @@ class TestDisk final : public Disk {
   uint64_t unreadable_offset = UINT64_MAX;
   uint64_t unreadable_size = 1;
   bool fails_unreadable_writes = false;
+  uint64_t unwritable_page_offset = INT64_MAX;  // It can be read.
+  bool caches_unwritable_page = false;          // Reads return what a failed write has left in memory.
   bool is_failing = false;
   bool is_write_failing = false;
   bool is_sync_failing = false;

@@ -135,6 +135,37 @@ TEST(Upload, FramesThatWaitedThroughAPauseDoNotDelayADetour) {
   EXPECT_GT(get_stored_key(network, 2), key);
 }
 
+TEST(Upload, P2RecordsThatABootCouldNotReadArriveOnceTheyAreReadable) {
+  for (const bool boots_again : {false, true}) {
+    TestNetwork network(make_chain_plan(2));
+    TestSite& site = network.sites[1];
+    network.run_for(600);
+    const RecordKey first_key = site.log->get_next_append_key();
+    for (int count = 0; count < 40; ++count) {
+      site.log->append(make_mode_record(network.now_ms, OperatingMode::kMesh));
+    }
+    ASSERT_TRUE(site.log->commit());
+    const RecordKey last_key = site.log->get_last_key();
+    site.disk.unreadable_offset = get_log_offset(site.config.log) + first_key.sequence * kLogSlotSize;
+    site.disk.unreadable_size = 64 * kLogSlotSize;
+    site.boot();
+    network.run_for(900);
+    ASSERT_EQ(get_stored_key(network, 1).epoch, 2);
+    site.disk.unreadable_offset = UINT64_MAX;
+    if (boots_again) {
+      site.boot();
+    }
+    network.run_for(2700);
+    EXPECT_EQ(std::ranges::count_if(network.read_records(1),
+                                    [](const StoredRecord& stored) {
+                                      return stored.record.key.epoch == 1 &&
+                                             stored.record.kind != RecordKind::kGap;
+                                    }),
+              last_key.sequence)
+        << boots_again;
+  }
+}
+
 TEST(Upload, ARouteThatReversesMultipliesNoItem) {
   NetworkPlan plan = make_chain_plan(9);
   plan.links.emplace_back(8, 0);

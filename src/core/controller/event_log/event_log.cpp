@@ -48,6 +48,9 @@ void EventLog::open(const Sample& sample) {
     ring_.receipt_key = ring_.released_checkpoint.read_key(ring_.disk).value_or(ring_.receipt_key);
     return;
   }
+  if (ring_.has_skipped_slots) {
+    note_hidden_slots(ring_.end_position, ring_.next_key, get_last_key());
+  }
   append({{}, sample.time_ms, RecordKind::kBoot, has_lost_records_, 0, 0, pack_key(get_last_key())});
   commit();
 }
@@ -111,10 +114,19 @@ bool EventLog::find_end(RecordKey acknowledged_key) {
       // A bad sector in the unused part of the ring must not delay the site.
       is_end_uncertain |= is_near_end || acknowledged_key > last_key_;
     }
+    // A group whose write failed has its durable copy behind the bad slots.
+    if (slot && slot->record.key == last_key_ && index < end_index + kMaxSkippedSlotCount + kMaxGroupCount) {
+      end_index = index + 1;
+      trailing_unreadable_count = 0;
+    }
     if (!slot || slot->record.key <= last_key_) {
       continue;
     }
     const RecordKey key = slot->record.key;
+    if (slot->record.kind == RecordKind::kBoot && slot->record.detail != 0 &&
+        (trailing_unreadable_count > 0 || last_key_ > unpack_key(slot->record.amount))) {
+      note_hidden_slots(uint64_t{ring_.capacity} + index, key, unpack_key(slot->record.amount));
+    }
     const bool is_synced = key.epoch == ring_.synced_key_at_boot.epoch && key <= ring_.synced_key_at_boot;
     if (slot->starts_group || key == get_next_key(last_key_) || is_synced ||
         (is_contiguous && trailing_unreadable_count > 0)) {
@@ -137,6 +149,25 @@ bool EventLog::find_end(RecordKey acknowledged_key) {
   }
   ring_.end_position = uint64_t{ring_.capacity} + end_index + skipped_count;
   return true;
+}
+
+void EventLog::note_hidden_slots(uint64_t boot_position, RecordKey boot_key, RecordKey named_key) {
+  ring_.hidden = {boot_position - std::min(kMaxDamagedSlotCount, ring_.capacity / 2), named_key};
+  ring_.hidden_end = {boot_position + 1, boot_key};
+}
+
+std::optional<Record> EventLog::read_hidden_record(LogCursor& cursor) const {
+  // The writer may have lapped them.
+  cursor.position = std::max(cursor.position, ring_.end_position - ring_.capacity);
+  for (std::optional<LogSlot> slot;
+       cursor.position < ring_.hidden_end.position && read_slot(cursor.position, slot);) {
+    ++cursor.position;
+    if (slot && slot->record.key > cursor.previous_key && slot->record.key < ring_.hidden_end.previous_key) {
+      cursor.previous_key = slot->record.key;
+      return slot->record;
+    }
+  }
+  return std::nullopt;
 }
 
 // Whether the record with `key` at `position` is from an earlier lap, in a slot that the writer has skipped.
@@ -180,15 +211,25 @@ std::optional<RecordKey> EventLog::append(const Record& record) {
   return slot.record.key;
 }
 
-// Moves the end of the log to where the buffered group's slots are readable. A host cannot write to a part of
-// a page that it cannot read, and a record that is unreadable would be lost.
-void EventLog::skip_bad_slots() {
-  const uint32_t max_skipped_count = std::min({kMaxSkippedSlotCount, ring_.capacity / 2, get_free_count()});
+uint32_t EventLog::get_max_skipped_count() const {
+  return std::min({kMaxSkippedSlotCount, ring_.capacity / 2, get_free_count()});
+}
+
+// Whether the slot is usable. The test writes the bytes that it already has, so it leaves nothing behind.
+bool EventLog::probe_slot(uint64_t position, bool tests_write) {
+  std::array<uint8_t, kLogSlotSize> bytes;
+  return read_with_retries(ring_.disk, get_slot_offset(position), bytes) &&
+         (!tests_write || (ring_.disk.write(get_slot_offset(position), bytes) && ring_.disk.sync()));
+}
+
+// Moves the end of the log to where the buffered group's slots are usable, and returns whether it has moved.
+// A host cannot write to a part of a page that it cannot read, and a record that is unreadable would be lost.
+bool EventLog::skip_bad_slots(bool tests_writes) {
+  const uint32_t max_skipped_count = get_max_skipped_count();
   uint32_t skipped_count = 0;
   for (uint32_t usable_count = 0; usable_count < buffered_count_;) {
     const uint64_t position = ring_.end_position + skipped_count + usable_count;
-    if (std::array<uint8_t, kLogSlotSize> bytes;
-        !read_with_retries(ring_.disk, get_slot_offset(position), bytes)) {
+    if (!probe_slot(position, tests_writes)) {
       skipped_count += std::exchange(usable_count, 0) + 1;
     } else if (usable_count > 0 && position % ring_.capacity == 0) {
       skipped_count += std::exchange(usable_count, 0);
@@ -196,7 +237,7 @@ void EventLog::skip_bad_slots() {
       ++usable_count;
     }
     if (skipped_count > max_skipped_count) {
-      return;
+      return false;
     }
   }
   if (skipped_count > 0) {
@@ -204,18 +245,28 @@ void EventLog::skip_bad_slots() {
     has_bad_sector_ = true;
     is_full_ = get_free_count() == 0;
   }
+  return skipped_count > 0;
 }
 
 // A failed sync may have dropped the written pages, so each attempt writes the whole group again.
+bool EventLog::write_group() {
+  return ring_.disk.write(get_slot_offset(ring_.end_position),
+                          std::span(ring_.buffer).first(buffered_count_ * kLogSlotSize)) &&
+         (is_bug_planted("skip_sync") || ring_.disk.sync());
+}
+
 bool EventLog::write_buffer() {
   // P2: no unacknowledged record is overwritten.
   if (!check_invariant(get_backlog_count() <= ring_.capacity, get_backlog_count(), ring_.capacity)) {
     return false;
   }
-  skip_bad_slots();
-  has_failed_ = !ring_.disk.write(get_slot_offset(ring_.end_position),
-                                  std::span(ring_.buffer).first(buffered_count_ * kLogSlotSize)) ||
-                !(is_bug_planted("skip_sync") || ring_.disk.sync());
+  skip_bad_slots(false);
+  has_failed_ = !write_group();
+  // If a slot beyond this page takes a write, the page has failed, and not the disk.
+  if (has_failed_ && probe_slot(ring_.end_position + buffered_count_ + get_max_skipped_count() - 1, true) &&
+      skip_bad_slots(true)) {
+    has_failed_ = !write_group();
+  }
   if (!has_failed_) {
     ring_.end_position += buffered_count_;
     last_key_ = {ring_.next_key.epoch, ring_.next_key.sequence - 1};

@@ -97,6 +97,13 @@ class EventLog {
   LogCursor find_replay_cursor() const;
   // The point before the oldest record in the ring whose key exceeds `key`.
   LogCursor find_cursor_after(RecordKey key) const;
+  // A boot that could not read the ring's last slots has continued behind them, and its boot record does not
+  // name their records. These three functions give those records, of the last such boot.
+  bool has_hidden_slots() const { return ring_.hidden.position < ring_.hidden_end.position; }
+  // The next one after `cursor`, as read_next. `cursor` starts as get_hidden_cursor(), and may be stored
+  // there.
+  std::optional<Record> read_hidden_record(LogCursor& cursor) const;
+  LogCursor& get_hidden_cursor() { return ring_.hidden; }
   // Notes that the next hop has reported the records before `cursor` committed, so that a reboot does not
   // upload them again. A relay may lie, so this frees nothing.
   void acknowledge(const LogCursor& cursor);
@@ -129,6 +136,8 @@ class EventLog {
     uint64_t end_position = 0;
     uint64_t released_position = 0;  // At most that of `acknowledged`.
     LogCursor acknowledged;
+    LogCursor hidden;      // Before the first hidden record that has not been exported.
+    LogCursor hidden_end;  // After the boot record that hides them.
     RecordKey next_key;
     RecordKey synced_key_at_boot;
     RecordKey receipt_key;
@@ -147,7 +156,11 @@ class EventLog {
   bool find_end(RecordKey acknowledged_key);
   bool is_slot_stale(uint64_t position, RecordKey key, const Record& later_record) const;
   uint32_t count_empty_slots(uint32_t first_index);
-  void skip_bad_slots();
+  void note_hidden_slots(uint64_t boot_position, RecordKey boot_key, RecordKey named_key);
+  uint32_t get_max_skipped_count() const;
+  bool probe_slot(uint64_t position, bool tests_write);
+  bool skip_bad_slots(bool tests_writes);
+  bool write_group();
   bool write_buffer();
   uint64_t get_slot_offset(uint64_t position) const {
     return ring_.offset + position % ring_.capacity * kLogSlotSize;

@@ -12,6 +12,8 @@ constexpr int64_t kMinResendIntervalMs = 600'000;
 // A record that stays unreadable for this long is given up, so that the later ones can enter the historian's
 // view and the ring can be freed.
 constexpr int64_t kUnreadableRecordTimeoutMs = 3'600'000;
+// A failing sector may take long to answer.
+constexpr int64_t kHiddenReadPeriodMs = 300'000;
 // Records that a relay has reported committed wait one to two times this long for a receipt, by their site,
 // so that a city does not ask at once.
 constexpr int64_t kMinReceiptAgeMs = 6 * 3'600'000LL;
@@ -76,6 +78,34 @@ bool LogExporter::export_batch(Spool& spool, bool is_urgent) {
   }
   cursor_ = batch_end;
   return true;
+}
+
+// The historian has been told that they are absent, so it never asks for them. It takes them as late copies.
+bool LogExporter::export_hidden_records(int64_t now_ms, Spool& spool) {
+  if (now_ms < hidden_read_ms_) {
+    return false;
+  }
+  const uint32_t first_item_count = item_count_;
+  for (LogCursor& cursor = log_.get_hidden_cursor(); spool.get_free_count() >= 2;) {
+    LogCursor next = cursor;
+    std::optional<Record> record = log_.read_hidden_record(next);
+    if (!record) {
+      cursor = next;
+      break;
+    }
+    ItemBuffer buffer;
+    RecordBatchWriter batch(site_, buffer);
+    LogCursor batch_end = cursor;
+    for (; record && batch.add_record(*record); record = log_.read_hidden_record(next)) {
+      batch_end = next;
+    }
+    if (!append_item(spool, buffer, batch.finish(false).size())) {
+      break;
+    }
+    cursor = batch_end;
+  }
+  hidden_read_ms_ = log_.has_hidden_slots() ? now_ms + kHiddenReadPeriodMs : INT64_MAX;
+  return item_count_ != first_item_count;
 }
 
 bool LogExporter::append_item(Spool& spool, ItemBuffer& buffer, size_t size) {

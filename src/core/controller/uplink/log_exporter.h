@@ -24,6 +24,8 @@ class LogExporter {
   uint32_t get_unexported_count() const { return log_.count_records_after(cursor_); }
   bool has_records() const { return get_unexported_count() > 0; }
   void export_records(Spool& spool, bool is_urgent);
+  // See EventLog::has_hidden_slots. Returns whether it has added an item.
+  bool export_hidden_records(int64_t now_ms, Spool& spool);
   // A quiet site asks for a receipt by the age of its records. While none comes, it keeps a probe in `spool`,
   // whose commits show handle_commit that the historian runs. Returns whether it has added one.
   bool check_receipt_age(int64_t now_ms, Spool& spool);
@@ -64,7 +66,8 @@ class LogExporter {
   RecordKey resent_key_;          // Of the last resend request that was obeyed,
   int64_t resent_ms_ = kNeverMs;  // and its time.
   int64_t receipt_due_ms_ = INT64_MAX;
-  uint32_t item_count_ = 0;  // Since the boot.
+  int64_t hidden_read_ms_ = INT64_MIN;  // Of the next attempt.
+  uint32_t item_count_ = 0;             // Since the boot.
   uint32_t committed_item_count_ = 0;
   SiteIndex site_;
   uint8_t unanswered_minute_count_ = 0;  // The minutes with a commit since a receipt became due.

@@ -15,7 +15,8 @@
 
 namespace stormmesh {
 
-// Both stores have the tables of this version. sqlite_schema.cpp describes them.
+// Both stores have the tables of this version. sqlite_schema.cpp describes them, and store_tables.cpp lists
+// them.
 inline constexpr int kSchemaVersion = 8;
 // The first in which every table has checksums, and SQLite's commits have a marker.
 inline constexpr int kFirstCheckedSchemaVersion = 6;
