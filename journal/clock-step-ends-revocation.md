@@ -1,0 +1,13 @@
+# A forward step of the wall clock ends a revocation (TC8)
+
+**Status.** Open.
+
+**Found by** a tester, at c8044460. Severity: medium. Source paths are under `src/`.
+
+**Promises.** CTL12 (control does not depend on the date), CTL15, AUD2.
+
+**How it shows.** 144 mm/h revoke the pilot's permits for 30 minutes. N3's clock is stepped by 1 h, and it **drives its gate again 260 s after the cell**, while N7 is still revoked. After a plain restart it stays revoked.
+
+**Cause.** `RainPermit::restore_state` (`core/controller/control/rain_permit.cpp:83,89`) compares a logged date with the new clock, and allows only for a step backward. The shutdown record has the step.
+
+**Script.** `tests/known_bugs/scripts/clock_step_ends_revocation.py`.

@@ -1,0 +1,13 @@
+# A PLC that refuses writes raises no alarm at rest, while a lockout fails again and again (TC10)
+
+**Status.** Open.
+
+**Found by** a tester, at c8044460. Severity: low to medium. Source paths are under `src/`.
+
+**Promises.** ORD4, ALM1. No page promises this alarm in so many words.
+
+**How it shows.** The PLC answers function code 16 with exception 1. About 25 lockout commands in 15 minutes are `not_applied`, the order stays `pending`, and **no alarm is logged**. Only the site's standard error has the cause.
+
+**Cause.** A write fault reaches only the diagnostics (`core/plc/plc_io.cpp:89`), and the trip detector counts only refused *set* commands (`core/controller/safety/command_issuer.cpp:130`).
+
+**Script.** `tests/known_bugs/scripts/refused_writes_raise_no_alarm.py`.
