@@ -15,7 +15,7 @@ endif
 GECKODRIVER_PREFIX = $(CURDIR)/build-geckodriver
 export STORMMESH_GECKODRIVER ?= $(wildcard $(GECKODRIVER_PREFIX)/bin/geckodriver)
 
-.PHONY: packages programs build demo package test test-packages build-tests check-tools lint sanitize planted-bugs spec fuzz firmware bench swmm geckodriver sparkplug-codec clean
+.PHONY: packages programs build demo package test known-bugs test-packages build-tests check-tools lint sanitize planted-bugs spec fuzz firmware bench swmm geckodriver sparkplug-codec clean
 
 packages:
 	scripts/install_packages.sh scripts/packages.txt
@@ -55,7 +55,11 @@ build-tests: build/profile.stamp test-packages
 	$(BUILD) build
 
 test: build-tests
-	$(CTEST) build
+	$(CTEST) build --label-exclude slow_known_bugs
+
+# The scripts of all open bugs, also the slow ones. Each one that no longer shows its bug fails.
+known-bugs: build-tests
+	STORMMESH_STRICT_KNOWN_BUGS=1 $(CTEST) build --label-regex known_bugs
 
 check-tools:
 	scripts/install_packages.sh scripts/packages.txt scripts/test_packages.txt scripts/check_packages.txt

@@ -4,7 +4,7 @@ The journal records why stormmesh is built as it is. A **decision** gives a prob
 numbers, and the wrong guesses. A **bug** gives a symptom, its cause, the fix and the test.
 
 Each entry describes the code at the time that it was written, and so do its figures and test names. The [manual](../README.md#documentation)
-describes today's product, and the [known issues](../docs/known-issues.md) are the list of open bugs. An entry that a later one has
+describes today's product, and the [known issues](../README.md#known-issues) are the list of open bugs. An entry that a later one has
 overtaken starts with a status line that names its successor.
 
 ## Read these first

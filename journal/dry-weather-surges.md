@@ -1,6 +1,6 @@
 # Draining gates overflow in dry weather
 
-**Status.** Open, as a [known issue](../docs/known-issues.md). At the defaults the median run of `steep-gates-drain-too-far` does no harm, but some radio seeds do.
+**Status.** Open, as a [known issue](../README.md#known-issues). At the defaults the median run of `steep-gates-drain-too-far` does no harm, but some radio seeds do.
 
 **Found by** running `steep-gates-drain-too-far` with other radio seeds. It is not fixed.
 

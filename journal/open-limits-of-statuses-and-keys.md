@@ -1,6 +1,6 @@
 # Limits of statuses and keys that remain
 
-**Status.** Only the hole in `levels` and the keys that `rotate-keys` keeps are still bugs; see [the known issues](../docs/known-issues.md).
+**Status.** Only the hole in `levels` and the keys that `rotate-keys` keeps are still bugs; see [the known issues](../README.md#known-issues).
 
 **Found by.** The README had them as known issues. The two that no program can fix are now in the fault model, and [commissioning limits the senders](unknown-on-the-dashboard.md).
 

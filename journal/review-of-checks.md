@@ -1,6 +1,6 @@
 # Review of the checks that changed after `262807e`
 
-**Status.** A review of an earlier commit. Several of its expected failures are fixed; [the known issues](../docs/known-issues.md) list those that remain.
+**Status.** A review of an earlier commit. Several of its expected failures are fixed; [the known issues](../README.md#known-issues) list those that remain.
 
 An independent review, by a model that wrote none of them, read the differences from `262807e` in `tests/`, `src/simulation/audit/` and `benchmarks/`,
 up to `80d040f`. Its verdicts are model-labelled. They come from reading, unless a run is named. It ran nothing under the sanitizers, and did not take each fix out

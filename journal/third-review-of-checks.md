@@ -1,6 +1,6 @@
 # Review of the checks that changed after `b596f85`
 
-**Status.** A review of an earlier commit. Several of its expected failures are fixed; [the known issues](../docs/known-issues.md) list those that remain.
+**Status.** A review of an earlier commit. Several of its expected failures are fixed; [the known issues](../README.md#known-issues) list those that remain.
 
 By the developer of the meters, a model, at `8ef1e88`. It wrote none of the checks in the table. A verdict without a figure is by reading; no mutations were run.
 

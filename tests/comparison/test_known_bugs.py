@@ -1,4 +1,4 @@
-"""Expected failures, for docs/known-issues.md.
+"""Expected failures, for the README's known issues.
 
 Each `assert` is a bound that holds today, so that the bug cannot grow unseen.
 """

@@ -244,7 +244,7 @@ def test_the_loss_of_every_copy_of_the_accounts_does_not_turn_logins_off(running
         give_order(url, "release", "crew")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="docs/known-issues.md")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="README.md, Known issues")
 def test_a_copy_from_before_the_first_account_requires_logins_without_a_historian(pilot, tmp_path):
     pilot.commission()
     old_copy = shutil.copytree(pilot.deployment, tmp_path / "copy")

@@ -10,7 +10,7 @@ AFTER_THE_STORM_S = 7 * 3600
 
 
 # A root that comes to rest while its branches drain adds 900 m3. What remains comes and goes with the radio.
-@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="docs/known-issues.md")
+@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="README.md, Known issues")
 def test_known_harm_of_an_island_with_a_small_root(tmp_path: Path) -> None:
     crash = {"kind": "crash", "sites": ["INLET"], "start_s": -9540, "duration_s": 21 * 3600}
     values = find_failed_checks(tmp_path, "interceptor-gates/60/5322/heavy", crash, control=DEFAULTS)

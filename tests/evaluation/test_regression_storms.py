@@ -180,7 +180,7 @@ def test_a_storm_above_the_design_storm_floods_no_street(tmp_path: Path) -> None
                               control=NO_PERMITS) == {}
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="docs/known-issues.md")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="README.md, Known issues")
 @pytest.mark.parametrize("name, changes, bounds", [
     ("offline-tanks/60/60020/extreme", {}, {"flooding": 20}),
     ("mixed/60/91022/heavy",
@@ -203,7 +203,7 @@ def test_a_step_neither_floods_nor_trips_a_float(tmp_path: Path, control: dict[s
 
 
 # A third of the radio seeds flood 3 to 12 m3, where a nearly shut gate meets the surge.
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="docs/known-issues.md")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="README.md, Known issues")
 def test_known_harm_of_a_delayed_step_without_permits(tmp_path: Path) -> None:
     runs = [find_failed_checks(tmp_path, "old-town/60/830016/extreme", rain_mm_per_h=DELAYED_STORM_MM_PER_H,
                                control=NO_PERMITS, seed_offset=offset) for offset in range(12)]

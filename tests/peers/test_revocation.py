@@ -13,7 +13,7 @@ from peers.test_several_historians import (add_historian, query_store, start_his
 LATER_BOOTS = "SELECT epoch FROM records WHERE site = 'R6' AND kind = 'boot' AND epoch > 1"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="docs/known-issues.md")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="README.md, Known issues")
 def test_a_historian_that_missed_a_revocation_takes_nothing_from_that_gateway(
         pilot: Pilot) -> None:  # noqa: F811
     add_historian(pilot.path / "field.toml")

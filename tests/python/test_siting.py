@@ -231,7 +231,7 @@ class NoisyEvaluator:
         return make_outcome(70_000 + noise_m3 - sum(self.gains_m3.get(gate.pipe, 0) for gate in run[0]), {})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md, Known issues")
 def test_five_gates_that_each_save_a_third_of_the_scatter_are_found(scenario):
     gains_m3 = {f"P{index}": 120 for index in range(5)}
     search = Search(_core.City(scenario, None, 6, []), NoisyEvaluator(0, gains_m3), 10, 1, 0)

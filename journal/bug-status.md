@@ -1,0 +1,82 @@
+# The state of every known bug
+
+The ids are those of `../shared/KNOWN_BUGS.md`, and those of the later finds TC, TL and TT, which have an entry each ([leads](leads-from-outside-tests.md)).
+The [README](../README.md#known-issues) describes the open ones. "Script" means an expected failure in [open_bugs.csv](../tests/known_bugs/open_bugs.csv), which gives the test of each id.
+A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of them is.
+
+| ids | state | test or entry |
+| --- | --- | --- |
+| CL2, CL3, CL4, CL5, CL7, CL11, CL12, CN16, TC8, TT1 | open | script |
+| CL6, CL8, CL9, CL10, CN12, ST8, ST10, TC4, TC9, TC13 | open | script |
+| CN21, LM2, LM6, LM9, OR2, OR4, OR6, TC10, TL3, TL4, TL7, TL11 | open | script |
+| LH2, LH11, LM3, LM5, MT3, MT5, MT10, TC14, TT11 | open | script |
+| CN2, CN3, CN13, MP1, MP6, MT1, MT6, MT8, MT9, MT11, R3, S3, TT2, TT3, TT6, TT7 | open | script |
+| CN5, CN6, CN7, CN8, CN9, CN10, CN14, CN15, CN17, CN18, CN20, CN22, DB1, DB2, DB3, LM4, S4, S5, S6, S7, TL5, TL9, TL10, TL12 | open | script |
+| CN1, CN19, KL4, KL5, KL6, MT2, R2, S1, TL8 | open | script |
+| LM8, MT7, ST1, ST2, ST3, ST4, ST5, ST6, ST7, ST9, ST11, ST12, TT4, TT5, TT8, TT9, TT10 | open | script |
+| CT2 | open | `test_known_harm`, `test_known_harm_of_a_delayed_step` |
+| CT4 | open | `test_known_harm` |
+| CT23 | open | `test_known_harm_of_an_island` |
+| CT10 | open | `throttled-tank-spills` |
+| CT11 | open | `test_a_small_city_has_no_harm` |
+| CT12 | open | `steep-gates-drain-too-far`, `test_known_harm` |
+| CT13 | open | `test_gauges_that_read_high` |
+| CT21 | open | `AnOutageAtTheModelsStart` |
+| PF4 | open | `P4HoldsAtAWeirWhose` |
+| PF5 | open | `KnownBugASurgeIsNoRunoff` |
+| CT22 | open | `AConstantZeroIsSuspect` |
+| OR8 | open | `AGatewayThatDiedLongBeforeARestart` |
+| LH6 | open | `TheLevelsOfASiteBehind` |
+| KL1 | open | `test_a_historian_that_missed_a_revocation` |
+| KL2 | open | `test_a_copy_from_before_the_first_account` |
+| KL3 | open | `test_a_rotation_replaces` |
+| SI8 | open | `test_five_gates_that_each_save_a_third` |
+| CU1 | open | `test_a_run_survives_the_loss` |
+| CU2 | open | `test_the_audit_checks_every_lease` |
+| SI10 | open | `test_an_interrupted_run_of_a_release` |
+| CT6, CT7, CT8, CT14, CT15, CT17, CT18, CT19, CT20, CT24, CT26, CT27 | open | **no test** |
+| CT16, CT25, FD4, FD5, PF1, PF2, PF3, PF6, PF7, PF8 | open | **no test** |
+| OR1, OR3, OR5, OR9, OR10, OR11, OR12, OR13, OR14, OR15 | open | **no test** |
+| FD6, LH1, LH3, LH4, LH5, LH7, LH8, LH9, LH10, LH12, MP8 | open | **no test** |
+| FL2, MP2, MP3, MP4, MP5, MP7, PG2, PG3, PG4, R4 | open | **no test** |
+| DB4, DB5, DB6, DB7, PG5, PG6, PG10, PG11, PG12, PG13, PG14, R7 | open | **no test** |
+| KL7, KL8, KL9, KL10, R5, R6 | open | **no test** |
+| CU3, CU5, CU6, FD3, PG1, PG7, PG8, PG9, PG15, PG16, SI1, SI2, SI3, SI4, SI5, SI6, SI7, SI9, SI12 | open | **no test** |
+| CU4, FL3, FL4, FL5, FL6, FL7, FL8, MP9, PF9, SI11, WC1, WC2, WC3, WC4, WC5, WC6, WC7, WC8, WC9, WC10, WC11, WC12, WC13, WC14, WC15, WC16, WC17, WC18, WC19, WC20, WC21, WC22, WC23, WC24, WC25 | open | **no test** |
+| what the fixes of LS4, CN4 and TC3 leave | open | **no test** |
+| FL1 | fixed | [chance-failures](chance-failures.md) |
+| LS1, LS2 | fixed | [slow-postgres-statement](slow-postgres-statement.md) |
+| LS3, MT12 | fixed | [removed-historian](removed-historian.md) |
+| LM10, LS4 | fixed | [complete-by-timeout](complete-by-timeout.md) |
+| LS5 | fixed | [rebooting-gateway](rebooting-gateway.md) |
+| LS6 | fixed | [final-with-one-replica](final-with-one-replica.md) |
+| MT4, LS7 | fixed | [one-list-of-tables](one-list-of-tables.md) |
+| CR1, TL6 | fixed | [peer-override-called-unknown](peer-override-called-unknown.md) |
+| CR2 | fixed | [replaced-override-took-effect](replaced-override-took-effect.md) |
+| CR3 | fixed | [cut-off-historian-refused-lockouts](cut-off-historian-refused-lockouts.md) |
+| CR4 | fixed | [released-lockout-latched-again](released-lockout-latched-again.md) |
+| CR5 | fixed | [refusal-blamed-a-restart](refusal-blamed-a-restart.md) |
+| CR6 | fixed | [latch-and-release-without-end](latch-and-release-without-end.md) |
+| CR7 | fixed | [running-override-listed-as-ended](running-override-listed-as-ended.md) |
+| CR8 | fixed | [local-latch-beside-four-lockouts](local-latch-beside-four-lockouts.md) |
+| CR9 | fixed | [superseded-lockout-latched](superseded-lockout-latched.md) |
+| CR10 | fixed | [release-missed-an-override](release-missed-an-override.md) |
+| S2 | fixed | [viewers-blocked-a-lockout](viewers-blocked-a-lockout.md) |
+| R1 | fixed | [silent-first-address](silent-first-address.md) |
+| LM7 | fixed | [lockout-burst-exhausted-watch](lockout-burst-exhausted-watch.md) |
+| OR7, FD2 | fixed | [release-of-a-withdrawn-override](release-of-a-withdrawn-override.md) |
+| FD1, CL1, CT3, CT5, CT9 | fixed | [safe-depths](safe-depths.md) |
+| TC1 | fixed | [actuator-short-of-target](actuator-short-of-target.md) |
+| SF1, SF4 | fixed | [age-of-own-sample](age-of-own-sample.md) |
+| SF6 | fixed | [end-of-control](end-of-control.md) |
+| CN4, CN11, TC5, TC12 | fixed | [invalid-actuator-readings](invalid-actuator-readings.md) |
+| TC3 | fixed | [lockout-at-another-plc](lockout-at-another-plc.md) |
+| LS8 | fixed | [order-copies-filled-a-ring](order-copies-filled-a-ring.md) |
+| SF5 | fixed | [pause-and-frame-age](pause-and-frame-age.md) |
+| LM1 | fixed | [pause-raised-the-upload-timeout](pause-raised-the-upload-timeout.md) |
+| SF3, TC6, TC7 | fixed | [pump-limits-and-feedback](pump-limits-and-feedback.md) |
+| TC11 | fixed | [records-hidden-by-a-boot](records-hidden-by-a-boot.md) |
+| SF2 | fixed | [release-within-rest](release-within-rest.md) |
+| TL1, TL2 | fixed | [store-choice](store-choice.md) |
+| TC2 | fixed | [unwritable-page](unwritable-page.md) |
+| CT1 | fixed | [version-in-the-plc](version-in-the-plc.md) |
