@@ -119,6 +119,32 @@ def test_p2_a_wiped_historian_gives_a_wiped_shadow_site_no_used_epoch(pilot):
     assert not pilot.query("SELECT * FROM conflicts")
 
 
+def test_no_export_loses_the_levels_of_an_earlier_one(running_pilot):
+    pilot = running_pilot
+    wait_until(lambda: len(pilot.query("SELECT DISTINCT time_ms / 1000 FROM levels")) > 3)
+    pilot.kill_program("historian")
+    [(middle_s,)] = pilot.query("SELECT (min(time_ms) + max(time_ms)) / 2000 + 1 FROM levels")
+    start_unix_s = pilot.read_config("historian")["program"]["calendar"]["start_unix_s"]
+    boundary = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(start_unix_s + middle_s))
+    export_directory = pilot.deployment / "export"
+    export_directory.mkdir()
+    expected_texts = {"time,node,depth_m\n2020-01-01T00:00:00Z,R2,1\n"}  # Of an earlier release.
+    (export_directory / "node_series.csv").write_text(*expected_texts)
+
+    def export_period(*options):
+        pilot.run_command("export", *options)
+        expected_texts.add((export_directory / "node_series.csv").read_text())
+
+    for option in ("--to", "--from", "--to"):
+        export_period(option, boundary)
+    run_sql(pilot, "DELETE FROM level_rows WHERE site_id = 0")  # As the thinning does.
+    export_period("--to", boundary)
+    pilot.run_command("export")
+    assert len(expected_texts) == 4
+    assert sorted(path.read_text() for path in export_directory.glob("periods/*/node_series.csv")) == \
+        sorted(expected_texts)
+
+
 def test_levels_outlast_the_status_history_and_are_exported(running_pilot):
     pilot = running_pilot
     wait_until(lambda: len({row[0] for row in pilot.query(LEVEL_QUERY)}) == len(pilot.list_sites()))

@@ -1,9 +1,12 @@
 #include "analysis/export/export.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 
 #include <memory>
 
+#include "analysis/export/period_archive.h"
 #include "analysis/report/run_city.h"
 #include "apps/commands/commands.h"
 #include "apps/commands/period_arguments.h"
@@ -52,8 +55,17 @@ std::vector<std::filesystem::path> export_deployment(const ExportArguments& argu
       HistorianReader(load_checked_store_location(deployment)).read_completeness().is_catching_up) {
     fmt::print(stderr, "warning: the historian is catching up, so it may lack levels that its peers have\n");
   }
-  return arguments.format == "csv" ? export_deployment_csv(deployment, period)
-                                   : export_deployment_geojson(deployment, arguments.crs, period);
+  // Another export would replace the files before they are copied.
+  create_directory(deployment.get_directory() / kExportDirectoryName);
+  const FileDescriptor lock =
+      open_file(deployment.get_directory() / kExportDirectoryName, O_RDONLY | O_DIRECTORY);
+  check_system_call(flock(lock.get(), LOCK_EX), "flock");
+  archive_earlier_export(deployment);
+  std::vector<std::filesystem::path> paths =
+      arguments.format == "csv" ? export_deployment_csv(deployment, period)
+                                : export_deployment_geojson(deployment, arguments.crs, period);
+  std::ranges::copy(archive_export(deployment, period, paths), std::back_inserter(paths));
+  return paths;
 }
 
 }  // namespace
