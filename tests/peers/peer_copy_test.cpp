@@ -11,6 +11,7 @@
 #include "services/historian/integrity/checked_tables.h"
 #include "services/historian/replication/key_ranges.h"
 #include "services/historian/store/level_table.h"
+#include "services/historian/store/record_store.h"
 #include "store/test_stores.h"
 
 namespace stormmesh::test {
@@ -346,6 +347,67 @@ TEST_P(PeerCopyTest, ConflictsAndLateClockStepsAreCopied) {
   for (const size_t index : {0, 1}) {
     EXPECT_EQ(query_store(index, "SELECT count(*) FROM conflicts"), 120);
   }
+}
+
+class FrozenVolumeTest : public PeerCopyTest {
+ protected:
+  // Makes the first store a migrated one, in which an earlier release has booked 500 ml more.
+  void freeze_other_volume() {
+    historians[0].reset();
+    const auto [record, stored_ml] = read_log(0).back();
+    {
+      Database database(locations[0], StoreAccess::kHistorian);
+      Transaction transaction(database);
+      RecordStore(database, catalogue.size())
+          .update_volume(0, record.key, get_booked_volume_ml(stored_ml) + 500);
+      database.execute(
+          "UPDATE totalisers SET total_ml = total_ml + 500, checksum = 0 WHERE site_id = 0 AND asset_id = 0");
+      database.execute("UPDATE meter_ledgers SET frozen_key = -1, checksum = 0");
+      database.execute("INSERT INTO unlisted_frozen_sites VALUES(0)");
+      transaction.commit();
+    }
+    expected_log = read_log(0);
+    expected_total_ml = query_store(0, kTotalQuery);
+    start_historian(0);
+  }
+
+  void expect_frozen_volumes(size_t index) const {
+    EXPECT_EQ(read_log(index), expected_log);
+    EXPECT_EQ(query_store(index, kTotalQuery), expected_total_ml);
+    EXPECT_EQ(query_store(index, "SELECT count(*) FROM frozen_volumes"), 1);
+  }
+
+  static constexpr const char* kTotalQuery = "SELECT max(total_ml) FROM totalisers";
+  std::vector<std::pair<Record, int64_t>> expected_log;
+  int64_t expected_total_ml = 0;
+};
+
+STORMMESH_TEST_BOTH_STORES(FrozenVolumeTest);
+
+TEST_P(FrozenVolumeTest, AVolumeThatAnEarlierReleaseBookedPassesToANewStoreAndBack) {
+  send_epoch(1, 5, {});
+  run_ticks(1);
+  freeze_other_volume();
+  run_ticks(1);
+  start_historian(1);
+  run_ticks(12);
+  expect_frozen_volumes(0);
+  expect_frozen_volumes(1);
+  historians[0].reset();
+  locations[0] = directory.get_path() / "replaced.sqlite";
+  start_historian(0);
+  run_ticks(12);
+  expect_frozen_volumes(0);
+}
+
+TEST_P(FrozenVolumeTest, AStoreThatHasDerivedAnotherVolumeTakesTheBookedOne) {
+  send_epoch(1, 5, {});
+  start_historian(1);
+  run_ticks(12);
+  ASSERT_EQ(read_log(1).size(), 5);
+  freeze_other_volume();
+  run_ticks(12);
+  expect_frozen_volumes(1);
 }
 
 TEST_P(PeerCopyTest, ASilentPeerRaisesAnAlarmAndHoldsUpNoCommit) {

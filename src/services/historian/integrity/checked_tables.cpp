@@ -22,6 +22,7 @@ constexpr auto kTables = std::to_array<CheckedTable>({
     {"alarm_actions", "action_id", kNone, 1},
     {"announced_epochs", "site_id"},
     {"clock_steps", "site_id, epoch"},
+    {"frozen_volumes", "site_id, epoch, sequence"},
     {"backup_keys", "site_id, epoch, first_sequence, last_sequence"},
     {"damaged_keys", "site_id, epoch, first_sequence, last_sequence"},
     {"level_rows", "time_ms, site_id, asset_id"},

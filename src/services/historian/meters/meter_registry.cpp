@@ -144,13 +144,25 @@ std::vector<TotaliserLog> MeterRegistry::read_recent_logs(const Meter& meter, co
   }
 }
 
-void MeterRegistry::correct_volumes(const SiteGetter& get_site, RecordStore& store, MeterTable& table) {
+void MeterRegistry::correct_volumes(const SiteGetter& get_site, RecordStore& store, MeterTable& table,
+                                    FrozenVolumes& frozen_volumes) {
+  const auto invalidate_volumes = [&](SiteIndex site, const std::optional<Record>& first_record) {
+    get_site(site).invalidate_volumes(first_record);
+    record_changes(site, get_site(site), {});
+  };
+  if (const std::optional<SiteIndex> site = frozen_volumes.take_unlisted_site()) {
+    invalidate_volumes(*site, std::nullopt);
+  }
+  for (const StoredRecord& stored : frozen_volumes.take_differing_records(store)) {
+    invalidate_volumes(stored.site, stored.record);
+  }
   LogReader reader(store, table);
   std::set<SiteIndex> sites;
   for (const size_t meter_index : std::exchange(stale_meter_indices_, {})) {
     Meter& meter = meters_[meter_index];
     std::vector<TotaliserLog> logs = read_recent_logs(meter, get_site, reader);
     const std::vector<TotaliserLog> old_logs = logs;
+    std::ranges::for_each(logs, [&](TotaliserLog& log) { frozen_volumes.apply_volumes(log); });
     meter.replay_end = replay_meter(logs);
     for (size_t log_index = 0; log_index < logs.size(); ++log_index) {
       const auto [site, index] = meter.members[log_index].id;
@@ -159,6 +171,7 @@ void MeterRegistry::correct_volumes(const SiteGetter& get_site, RecordStore& sto
           store.update_volume(site, logged.entry.record.key, logged.stored_ml);
         }
       }
+      frozen_volumes.store_volumes(logs[log_index]);
       get_site(site).replace_ledger(index, logs[log_index].ledger);
       table.write_ledger(site, index, get_site(site).get_ledgers()[index]);
       if (uses_checkpoints_) {

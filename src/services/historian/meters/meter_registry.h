@@ -9,6 +9,7 @@
 #include <span>
 #include <vector>
 
+#include "services/historian/meters/frozen_volumes.h"
 #include "services/historian/meters/meter_table.h"
 #include "services/historian/meters/site_meters.h"
 #include "services/historian/meters/spill_totals.h"
@@ -25,7 +26,8 @@ class MeterRegistry {
   // Call when the records of `site` are stored. `read_indices` are the totalisers that have new ones.
   void record_changes(SiteIndex site, SiteMeters& meters, std::span<const uint16_t> read_indices);
   // Call in each commit after that.
-  void correct_volumes(const SiteGetter& get_site, RecordStore& store, MeterTable& table);
+  void correct_volumes(const SiteGetter& get_site, RecordStore& store, MeterTable& table,
+                       FrozenVolumes& frozen_volumes);
 
  private:
   struct Member {

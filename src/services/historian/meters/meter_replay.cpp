@@ -198,8 +198,9 @@ class MeterReplay {
       fill_checkpoints(*log, record.key, interval_count);
       if (record.kind == RecordKind::kOverflow) {
         const int64_t stored_ml = matched[interval_count++].stored_ml;
-        if (record.key >= log->first_open_key && pack_key(record.key) > progress_[log].frozen_key) {
-          logged->stored_ml = stored_ml;
+        if (record.key >= log->first_open_key && logged->stored_ml != stored_ml) {
+          logged->is_frozen |= pack_key(record.key) <= progress_[log].frozen_key;
+          logged->stored_ml = logged->is_frozen ? logged->stored_ml : stored_ml;
         }
         log->ledger.add_interval(previous, record, logged->stored_ml);
       }

@@ -20,6 +20,7 @@ struct LoggedMeterRecord {
   MeterRecord entry;
   bool follows_log_gap = false;  // Records of its boot are missing since the totaliser's previous one.
   int64_t stored_ml = 0;
+  bool is_frozen = false;  // `stored_ml` overrules the derived volume; see FrozenVolumes.
 };
 
 struct TotaliserLog {

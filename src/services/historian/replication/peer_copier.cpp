@@ -213,6 +213,7 @@ void PeerCopier::begin_commit() {
   }
   if (rows_.has_rows()) {
     rows_.store_rows(hooks_.get_archive().get_database(), peers_.size());
+    hooks_.get_archive().get_frozen_volumes().expect_new_rows();
   }
   record_request_count_ = row_request_count_ = 0;
 }

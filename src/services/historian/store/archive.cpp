@@ -79,6 +79,7 @@ Archive::Archive(const StoreLocation& location, const Catalogue& catalogue, cons
       monitor_(database_, catalogue.size(), options.has_unmerged_store),
       statuses_(database_, catalogue),
       meters_(database_),
+      frozen_volumes_(database_),
       meter_registry_(catalogue, options.has_readers),
       previous_clock_offset_ms_(read_clock_offset_ms(database_, options.clock_origin.id)),
       orders_(database_, catalogue, options, take_orders(database_, prefetched_orders_)),
@@ -199,7 +200,8 @@ void Archive::commit_items(int64_t now_ms, std::span<const ReceivedItem> items, 
     store_site(now_ms, site);
   }
   meter_registry_.correct_volumes(
-      [&](SiteIndex site) -> SiteMeters& { return sites_[site].log.get_meters(); }, store_, meters_);
+      [&](SiteIndex site) -> SiteMeters& { return sites_[site].log.get_meters(); }, store_, meters_,
+      frozen_volumes_);
   for (const SiteIndex site : changed_sites_) {
     sites_[site].log.get_meters().finish_commit();
     report_meter_steps(now_ms, site);

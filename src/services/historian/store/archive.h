@@ -59,6 +59,7 @@ class Archive {
   ReceiptScheduler& get_receipts() { return receipts_; }
   ReplicatedKeys& get_replicated_keys() { return replicated_keys_; }
   StoreMonitor& get_monitor() { return monitor_; }
+  FrozenVolumes& get_frozen_volumes() { return frozen_volumes_; }
   Database& get_database() { return database_; }
 
  private:
@@ -90,6 +91,7 @@ class Archive {
   std::optional<StoreMaintenance> maintenance_;
   StatusTable statuses_;
   MeterTable meters_;
+  FrozenVolumes frozen_volumes_;
   MeterRegistry meter_registry_;
   std::optional<int64_t> previous_clock_offset_ms_;  // Read before `orders_` replaces it.
   OrderQueue orders_;

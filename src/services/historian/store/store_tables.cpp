@@ -29,6 +29,7 @@ constexpr auto kTableKinds = std::to_array<TableEntry>({
     {"damage_reports", kLocal},
     {"replicated_keys", kLocal},
     {"thinned_levels", kLocal},
+    {"unlisted_frozen_sites", kLocal},
     {"totalisers", kDerived},
     {"held_records", kDerived},
     {"damaged_keys", kDerived},
@@ -43,6 +44,7 @@ constexpr auto kTableKinds = std::to_array<TableEntry>({
     {"announced_epochs", kEpochs},
     {"clock_steps", kHistory},
     {"conflicts", kHistory},
+    {"frozen_volumes", kHistory},
     {"unverified_rows", kUnverifiedRows},
     {"level_rows", kLevels},
 });

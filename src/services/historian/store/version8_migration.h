@@ -9,6 +9,10 @@ ALTER TABLE heartbeat ADD COLUMN restore_id BIGINT NOT NULL DEFAULT 0;
 ALTER TABLE heartbeat ADD COLUMN awaited_peer_bits INTEGER NOT NULL DEFAULT 0;
 CREATE TABLE peer_restores(historian_index INTEGER PRIMARY KEY, restore_id BIGINT NOT NULL);
 CREATE TABLE sites_with_open_gaps(site_id INTEGER PRIMARY KEY);
+CREATE TABLE frozen_volumes(site_id BIGINT, epoch BIGINT, sequence BIGINT, stored_ml BIGINT NOT NULL,
+                            checksum INTEGER, PRIMARY KEY(site_id, epoch, sequence));
+CREATE TABLE unlisted_frozen_sites(site_id INTEGER PRIMARY KEY);
+INSERT INTO unlisted_frozen_sites SELECT DISTINCT site_id FROM meter_ledgers WHERE frozen_key != 0;
 )sql";
 
 }  // namespace stormmesh
