@@ -89,6 +89,10 @@ def test_bad_requests_get_errors_and_the_server_goes_on(watcher):
 
 def test_bad_arguments_exit_with_status_2(watcher, tmp_path):
     assert "holds no run" in run_program("watch", tmp_path / "absent").stderr
-    for arguments in (["--port", watcher.port], ["--bind", "no address"]):
-        result = run_program("watch", tmp_path, *arguments)
-        assert result.returncode == 2 and "cannot listen" in result.stderr
+    result = run_program("watch", tmp_path, "--bind", "no address")
+    assert result.returncode == 2 and "cannot listen" in result.stderr
+
+
+def test_a_port_in_use_exits_with_status_1_so_that_systemd_tries_again(watcher, tmp_path):
+    result = run_program("watch", tmp_path, "--port", watcher.port)
+    assert result.returncode == 1 and "cannot listen" in result.stderr

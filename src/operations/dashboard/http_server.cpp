@@ -248,8 +248,14 @@ tcp::acceptor bind_acceptor(asio::io_context& context, const std::string& addres
   try {
     return {context, {asio::ip::make_address(address), port}};
   } catch (const boost::system::system_error& error) {
-    throw InputError(
-        fmt::format("cannot listen on address {}, port {}: {}", address, port, error.code().message()));
+    const std::string message =
+        fmt::format("cannot listen on address {}, port {}: {}", address, port, error.code().message());
+    // These two can pass, so a supervisor must start the program again.
+    if (error.code() == asio::error::address_in_use ||
+        error.code() == boost::system::errc::address_not_available) {
+      throw std::runtime_error(message);
+    }
+    throw InputError(message);
   }
 }
 
