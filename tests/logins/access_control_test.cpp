@@ -79,6 +79,32 @@ TEST_F(AccessControlTest, AnOrderNeedsTheWholeKeyWhichEndsWithTheFirstAccount) {
   EXPECT_EQ(get_status(request), 401);
 }
 
+TEST_F(AccessControlTest, AccountsThatNoHistorianConfirmsGiveOnlyLockoutsAndLaterReadNothing) {
+  add_account("alice");
+  std::string token;
+  store.change_accounts([&](Accounts& accounts) { token = accounts.add_token("alice", "laptop", 0); });
+  const auto send_request = [&](const AccessSettings& settings, const char* method, OrderAction action) {
+    HttpRequest request = make_request(method, "/api/orders");
+    request.authorization = "Bearer " + token;
+    const auto handle_request = [&](const HttpRequest& given, const Login& login) {
+      if (OperatorOrder order{.action = action}; given.method == "POST") {
+        authorise_order(login, order);
+      }
+      return make_text_response(200, "");
+    };
+    return AccessControl(store, settings, handle_request).handle_request(request).status;
+  };
+  const AccessSettings unconfirmed{.unconfirmed_write_timeout = 0ms};
+  const AccessSettings expired{.unconfirmed_write_timeout = 0ms, .unconfirmed_read_timeout = 0ms};
+  for (const OrderAction action : {OrderAction::kRelease, OrderAction::kOverride}) {
+    EXPECT_EQ(send_request({.unconfirmed_write_timeout = 1h}, "POST", action), 200);
+    EXPECT_THROW(send_request(unconfirmed, "POST", action), PermissionError);
+  }
+  EXPECT_EQ(send_request(unconfirmed, "GET", {}), 200);
+  EXPECT_EQ(send_request(expired, "GET", {}), 503);
+  EXPECT_EQ(send_request(expired, "POST", OrderAction::kLockout), 200);
+}
+
 TEST_F(AccessControlTest, EveryPathNeedsALoginEvenOnceTheFileIsDamagedOrDeleted) {
   add_account("alice");
   const std::string cookie = log_in();

@@ -37,6 +37,20 @@ TEST(AccountsTest, AProxyUserMatchesExactlyAndOnlyOneAccount) {
   }
 }
 
+TEST(AccountsTest, ANewAccountInheritsNoTokenThatItsPredecessorsRemovalMissed) {
+  Accounts accounts;
+  accounts.add_account("alice", Role::kViewer);
+  Accounts partitioned = accounts;
+  const std::string token = partitioned.add_token("alice", "laptop", 0);
+  accounts.remove_account("alice");
+  std::this_thread::sleep_for(std::chrono::milliseconds(5));  // A revision is a time in milliseconds.
+  accounts.add_account("alice", Role::kSupervisor);
+  AccountTable merged = accounts.get_table();
+  merged.merge_table(partitioned.get_table());
+  EXPECT_EQ(Accounts(merged).find_by_token(token), nullptr);
+  EXPECT_EQ(Accounts(merged).get_account("alice").login.role, Role::kSupervisor);
+}
+
 TEST(AccountsTest, ATokenEndsWithItsExpiryOrItsAccount) {
   Accounts accounts;
   accounts.add_account("alice", Role::kOperator);

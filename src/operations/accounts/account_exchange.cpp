@@ -4,7 +4,6 @@
 
 #include "operations/deployment/deployment.h"
 #include "operations/deployment/management_client.h"
-#include "operations/deployment/order_link.h"
 #include "platform/drivers/entropy.h"
 #include "platform/drivers/monotonic_time.h"
 #include "services/historian/accounts/account_replica.h"
@@ -87,6 +86,7 @@ class ReplicaClient {
 
 struct ReplicaState {
   AccountTable table;
+  bool has_answered = false;
   bool is_confirmed = false;
 };
 
@@ -96,6 +96,7 @@ ReplicaState exchange_with_historian(const LinkPeer& historian, const Calendar& 
   try {
     ReplicaClient client(historian, calendar);
     state.table = client.fetch_table(table);
+    state.has_answered = true;
     client.send_missing_fields(table, state.table);
     state.is_confirmed = client.is_saved();
   } catch (const std::runtime_error&) {
@@ -106,35 +107,35 @@ ReplicaState exchange_with_historian(const LinkPeer& historian, const Calendar& 
 
 }  // namespace
 
-// A large city's files take long to parse. Each is replaced by a rename, which changes the directory's time.
-void AccountExchange::reload_changed_links() {
-  const auto directory_time = last_write_time(directory_);
-  if (directory_time == directory_time_ || !Deployment::is_deployment(directory_)) {
-    return;
-  }
-  const Deployment deployment(directory_);
-  historians_ = load_operator_links(deployment);
-  calendar_ = deployment.get_record().calendar;
-  directory_time_ = directory_time;
-}
-
 ExchangeResult AccountExchange::exchange_fields(AccountTable& table) {
-  reload_changed_links();
-  std::vector<std::future<ReplicaState>> states;
-  states.reserve(historians_.size());
-  for (const LinkPeer& historian : historians_) {
-    states.push_back(std::async(std::launch::async, exchange_with_historian, historian, calendar_, table));
+  using enum OperatorLinks::Location;
+  if (!Deployment::is_deployment(directory_)) {
+    return {};
   }
-  ExchangeResult result;
+  if (follows_rotated_keys_ && location_ != kReadable) {
+    location_ = links_.locate_historian_file();
+  }
+  const OperatorLinks::Snapshot snapshot = links_.read_links();
+  std::vector<std::future<ReplicaState>> states;
+  states.reserve(snapshot.links.size());
+  for (const LinkPeer& historian : snapshot.links) {
+    states.push_back(
+        std::async(std::launch::async, exchange_with_historian, historian, snapshot.calendar, table));
+  }
+  ExchangeResult result{.is_isolated = true};
   for (size_t index = 0; index < states.size(); ++index) {
     const ReplicaState state = states[index].get();
     table.merge_table(state.table);
+    result.is_isolated = result.is_isolated && !state.has_answered;
     if (state.is_confirmed) {
       ++result.confirmed_count;
     } else {
-      result.unconfirmed_addresses.push_back(format_address(*historians_[index].address));
-      directory_time_ = std::filesystem::file_time_type::min();  // A file may have been overwritten in place.
+      result.unconfirmed_addresses.push_back(format_address(*snapshot.links[index].address));
     }
+  }
+  if (result.is_isolated) {
+    result.has_old_keys = location_ == kUnreadableWithLaterKeys;
+    location_ = kUnknown;  // The kept path may be that of a historian that has been removed.
   }
   return result;
 }

@@ -9,22 +9,13 @@
 
 #include "operations/deployment/deployment.h"
 #include "platform/support/file.h"
+#include "platform/support/file_stamp.h"
 
 namespace stormmesh {
 namespace {
 
 constexpr std::chrono::seconds kLockTimeout{10};
 constexpr std::chrono::milliseconds kLockRetryPeriod{10};
-
-// Changes whenever the file does. Empty if there is no file.
-std::string read_file_stamp(const std::filesystem::path& path) {
-  struct stat status {};
-  if (stat(path.c_str(), &status) < 0 && errno == ENOENT && !is_symlink(path)) {
-    return {};
-  }
-  return fmt::format("{} {} {} {}", status.st_ino, status.st_size, status.st_ctim.tv_sec,
-                     status.st_ctim.tv_nsec);
-}
 
 // Gives up after a timeout, since the holder may be stopped, and a lockout may be waiting.
 FileDescriptor lock_file(const std::filesystem::path& path) {
@@ -149,6 +140,13 @@ void AccountStore::restore_accounts(const AccountTable& table) {
   });
 }
 
+void AccountStore::follow_rotated_keys() { exchange_.follow_rotated_keys(); }
+
+AccountStore::Contact AccountStore::get_contact() {
+  const std::lock_guard lock(mutex_);
+  return {std::chrono::steady_clock::now() - contact_time_, has_old_keys_};
+}
+
 ExchangeResult AccountStore::synchronise_accounts() {
   std::unique_lock lock(mutex_);
   reload_changed_file();
@@ -157,6 +155,10 @@ ExchangeResult AccountStore::synchronise_accounts() {
   ExchangeResult result = exchange_.exchange_fields(table);
   lock.lock();
   merge_table(table);
+  if (!result.is_isolated) {
+    contact_time_ = std::chrono::steady_clock::now();
+  }
+  has_old_keys_ = result.has_old_keys;
   const bool lacks_marker =
       accounts_->are_logins_required() && Deployment::is_deployment(directory_) && !has_login_marker();
   const bool must_save = (!is_file_current_ || lacks_marker) && file_error_.empty();

@@ -3,6 +3,7 @@
 // A deployment's record also says that it has had accounts, for the day that every copy of them is lost.
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <functional>
 #include <memory>
@@ -32,6 +33,15 @@ class AccountStore {
   void restore_accounts(const AccountTable& table);
   // Exchanges changes with a deployment's historians; see AccountExchange. Only one thread may call this.
   ExchangeResult synchronise_accounts();
+  // See AccountExchange. Call it before synchronise_accounts.
+  void follow_rotated_keys();
+
+  struct Contact {
+    // Since a historian last answered synchronise_accounts, or since the construction.
+    std::chrono::steady_clock::duration age;
+    bool has_old_keys = false;  // See ExchangeResult.
+  };
+  Contact get_contact();
 
  private:
   // With `mutex_` locked.
@@ -49,6 +59,8 @@ class AccountStore {
   std::string record_stamp_;       // Of the deployment's record, when it was last read.
   bool has_login_marker_ = false;  // DeploymentRecord::requires_logins.
   std::string file_error_;
+  std::chrono::steady_clock::time_point contact_time_ = std::chrono::steady_clock::now();
+  bool has_old_keys_ = false;
   FaultLog file_faults_{"accounts"};
 };
 

@@ -56,6 +56,11 @@ Accounts::Accounts(AccountTable table) : table_(std::move(table)) { build_index(
 void Accounts::build_index() {
   accounts_.clear();
   for (const auto& [key, field] : table_.get_fields()) {
+    // An earlier account of this name got the field on a machine that its removal did not know of.
+    if (const auto name = table_.get_fields().find({field.account, kNameField});
+        name != table_.get_fields().end() && field.revision < name->second.revision) {
+      continue;
+    }
     Account& account = accounts_[field.account];
     if (field.name == kNameField) {
       account.login.name = field.value;

@@ -19,6 +19,11 @@ std::string authorise_author(const Login& login, const std::string& claimed_auth
   if (login.role == Role::kViewer) {
     throw PermissionError(fmt::format("refused: '{}' is a viewer, and this needs an operator", login.name));
   }
+  if (!login.is_confirmed) {
+    throw PermissionError(fmt::format(
+        "refused: no historian has confirmed the account '{}' lately, so it can give only lockouts here",
+        login.name));
+  }
   if (login.name.empty()) {
     return claimed_author;
   }
@@ -30,7 +35,8 @@ std::string authorise_author(const Login& login, const std::string& claimed_auth
 }
 
 void authorise_order(const Login& login, OperatorOrder& order) {
-  order.author = authorise_author(login, order.author);
+  order.author = authorise_author(
+      {login.name, login.role, login.is_confirmed || order.action == OrderAction::kLockout}, order.author);
   if (login.role != Role::kSupervisor && !order.owner.empty() && !is_same_author(order.owner, order.author)) {
     throw PermissionError(
         fmt::format("refused: '{}' is an operator, and only a supervisor removes a lockout of '{}'. To end "

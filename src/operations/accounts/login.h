@@ -23,6 +23,7 @@ Role parse_role(std::string_view name);
 struct Login {
   std::string name;  // Empty where there are no accounts. The request then names its own author.
   Role role = Role::kViewer;
+  bool is_confirmed = true;  // False if the account may have been removed without this machine's knowledge.
 };
 
 inline constexpr const char* kWrongPasswordRefusal = "refused: the name or the password is wrong";
@@ -36,11 +37,12 @@ class PermissionError : public InputError {
 };
 
 // Returns the author of an order or an alarm action. `claimed_author` may be empty. Throws PermissionError
-// for a viewer, and for another author than the login.
+// for a viewer, for an unconfirmed login, and for another author than the login.
 std::string authorise_author(const Login& login, const std::string& claimed_author);
 
-// Sets the author of `order`. Also throws PermissionError if it names another owner and `login` is no
-// supervisor. The historian lets a release end only the lockouts of that owner, or else of its author.
+// Sets the author of `order`. A lockout needs no confirmed login. Also throws PermissionError if it names
+// another owner and `login` is no supervisor. The historian lets a release end only the lockouts of that
+// owner, or else of its author.
 void authorise_order(const Login& login, OperatorOrder& order);
 
 }  // namespace stormmesh

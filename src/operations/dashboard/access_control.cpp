@@ -135,13 +135,25 @@ HttpResponse AccessControl::handle_with_accounts(const HttpRequest& request, con
   if (is_post && caller.method != "token") {
     require_json(request);
   }
+  const AccountStore::Contact contact = store_.get_contact();
+  Login login = caller.account.login;
+  login.is_confirmed = !contact.has_old_keys && contact.age < settings_.unconfirmed_write_timeout;
+  if (contact.has_old_keys && !is_post) {
+    throw Refusal(503, kOldKeysError);
+  }
+  if (is_post ? path == "/api/password" && !login.is_confirmed
+              : contact.age >= settings_.unconfirmed_read_timeout) {
+    throw Refusal(503, fmt::format("no historian has confirmed the accounts for {} s, so they can give only "
+                                   "lockouts, with `stormmesh lockout`",
+                                   std::chrono::duration_cast<std::chrono::seconds>(contact.age).count()));
+  }
   if (is_post && path == "/api/password") {
     return change_password(request, accounts, caller);
   }
   if (request.method == "GET" && path == kSessionPath) {
     return describe_session(caller.account.login, caller.method);
   }
-  return handle_authenticated_request_(request, caller.account.login);
+  return handle_authenticated_request_(request, login);
 }
 
 AccessControl::Authentication AccessControl::authenticate_request(const HttpRequest& request,

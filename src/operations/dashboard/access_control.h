@@ -21,6 +21,10 @@ struct AccessSettings {
   std::string proxy_key;
   ThrottleSettings throttle;
   bool requires_logins = false;  // Also while there are no accounts.
+  // Once no historian has answered for this long, the accounts change nothing and give only lockouts.
+  std::chrono::milliseconds unconfirmed_write_timeout = std::chrono::minutes(1);
+  // After this long they read nothing either. Until then a crew sees the last state of a dead historian.
+  std::chrono::milliseconds unconfirmed_read_timeout = std::chrono::hours(12);
 };
 
 // Thread-safe.

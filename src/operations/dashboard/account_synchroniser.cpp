@@ -10,7 +10,9 @@ constexpr std::chrono::seconds kExchangePeriod{2};
 void synchronise_once(AccountStore& store, FaultLog& faults) {
   try {
     const ExchangeResult result = store.synchronise_accounts();
-    if (result.unconfirmed_addresses.empty() || !store.read_accounts()->are_logins_required()) {
+    if (result.has_old_keys) {
+      faults.report_fault(kOldKeysError);
+    } else if (result.unconfirmed_addresses.empty() || !store.read_accounts()->are_logins_required()) {
       faults.clear_fault();
     } else {
       faults.report_fault(fmt::format("no confirmation from the historian at {}",
@@ -25,6 +27,7 @@ void synchronise_once(AccountStore& store, FaultLog& faults) {
 
 std::jthread start_account_synchroniser(AccountStore& store) {
   FaultLog faults("copies of the accounts");
+  store.follow_rotated_keys();
   synchronise_once(store, faults);
   return std::jthread([&store, faults](const std::stop_token& stop_token) mutable {
     std::mutex mutex;

@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "operations/deployment/deployed_city.h"
+#include "operations/deployment/operator_links.h"
 #include "operations/deployment/store_selector.h"
 
 namespace stormmesh {
@@ -36,15 +37,7 @@ class DeploymentSource final : public WatchSource {
   std::optional<LiveClock> read_clock() const override {
     return LiveClock{std::max<int64_t>(0, get_calendar().read_wall_ms()), get_calendar().clock_speed};
   }
-  std::unique_ptr<OrderLink> open_order_link() const override {
-    // Parsing the files of 2,400 sites takes 0.2 s and 17 MB, which a burst of orders cannot each afford.
-    const std::lock_guard lock(links_mutex_);
-    if (ConfigTimes times = read_config_times(); times != link_times_) {
-      links_ = load_operator_links(Deployment(deployment_.get_directory()));
-      link_times_ = std::move(times);
-    }
-    return stormmesh::open_order_link(links_, get_calendar());
-  }
+  std::unique_ptr<OrderLink> open_order_link() const override { return stormmesh::open_order_link(links_); }
 
  private:
   using ConfigTimes = std::vector<std::filesystem::file_time_type>;
@@ -63,9 +56,7 @@ class DeploymentSource final : public WatchSource {
   mutable std::mutex store_mutex_;  // Guards the next two.
   mutable ConfigTimes config_times_;
   mutable std::unique_ptr<StoreSelector> selector_;
-  mutable std::mutex links_mutex_;  // Guards the next two. A frozen store can hold `store_mutex_`.
-  mutable ConfigTimes link_times_;
-  mutable std::vector<LinkPeer> links_;
+  std::shared_ptr<OperatorLinks> links_ = std::make_shared<OperatorLinks>(deployment_.get_directory());
 };
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "operations/deployment/backup_client.h"
 
 #include "operations/deployment/management_client.h"
+#include "operations/deployment/operator_links.h"
 #include "platform/drivers/entropy.h"
 #include "platform/drivers/monotonic_time.h"
 #include "platform/drivers/udp_socket.h"
@@ -29,7 +30,10 @@ LinkPeer find_historian_link(const Deployment& deployment, const StoreLocation& 
     const HistorianConfig config = deployment.load_historian(index);
     if (parse_store_location(config.store, deployment.get_directory()) == store &&
         !(link && is_local_address(link->address.value()))) {
-      link = make_client_link(kCommissionerId, config.program, config.links);
+      const std::optional<HistorianConfig> rotated = find_rotated_config(deployment.get_directory(), config);
+      link = make_client_link(
+          kCommissionerId, config.program,
+          rotated && rotated->program.id == config.program.id ? rotated->links : config.links);
     }
   }
   if (!link) {

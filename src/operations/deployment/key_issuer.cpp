@@ -5,12 +5,6 @@
 #include <algorithm>
 
 namespace stormmesh {
-namespace {
-
-// What a revocation adds to a site's generation.
-constexpr uint32_t kRevocationStep = 1 << 16;
-
-}  // namespace
 
 uint32_t KeyIssuer::get_generation(EndpointId endpoint, uint16_t deployment_generation) const {
   const uint32_t revocation_count =
@@ -36,8 +30,13 @@ SecretKey KeyIssuer::derive_link_key(EndpointId first, EndpointId second,
 
 LinkPeer KeyIssuer::make_link(EndpointId local, EndpointId peer,
                               const std::optional<SocketAddress>& address) const {
-  return {peer, address, derive_link_key(local, peer, record_.key_generation),
-          derive_link_key(local, peer, record_.alternate_key_generation)};
+  // All historians have one key for operators, so that the file of one lets `watch` reach them all.
+  auto [low, high] = std::minmax({local, peer});
+  if (low == kOperatorId && find_historian_index(high)) {
+    high = kHistorianId;
+  }
+  return {peer, address, derive_link_key(low, high, record_.key_generation),
+          derive_link_key(low, high, record_.alternate_key_generation)};
 }
 
 void KeyIssuer::issue_link_keys(EndpointId local, std::vector<LinkPeer>& links,
@@ -49,18 +48,30 @@ void KeyIssuer::issue_link_keys(EndpointId local, std::vector<LinkPeer>& links,
   for (LinkPeer& link : links) {
     if (!is_revoked(link)) {
       link = make_link(local, link.id, link.address);
-    } else if (std::ranges::find(revocations, link.id, &Revocation::id) == revocations.end()) {
-      // The site keeps the keys that it had before its revocation, whatever is rotated later.
-      const uint32_t generation = get_generation(link.id, record_.key_generation) - kRevocationStep;
-      revocations.push_back({link.id, make_revocation_notice(derive_site_keys(root_, link.id, generation))});
+    } else {
+      add_revocation(link.id, revocations);
     }
   }
   std::erase_if(links, is_revoked);
 }
 
+void KeyIssuer::add_revocation(SiteIndex site, std::vector<Revocation>& revocations) const {
+  if (std::ranges::find(revocations, site, &Revocation::id) == revocations.end()) {
+    // The site keeps the keys that it had before its revocation, whatever is rotated later.
+    const uint32_t generation = get_generation(site, record_.key_generation) - kRevocationStep;
+    revocations.push_back({site, make_revocation_notice(derive_site_keys(root_, site, generation))});
+  }
+}
+
 void KeyIssuer::issue_keys(ControllerConfig& config) const {
   config.keys = derive_ring(config.program.id);
   issue_link_keys(config.program.id, config.links, config.revocations);
+  // A historian that has missed a revocation asks the gateways; see RevocationSurvey.
+  for (size_t site = 0; config.site.is_gateway && site < record_.sites.size(); ++site) {
+    if (record_.sites[site].is_revoked && site != config.program.id) {
+      add_revocation(site, config.revocations);
+    }
+  }
 }
 
 void KeyIssuer::issue_keys(HistorianConfig& config) const {

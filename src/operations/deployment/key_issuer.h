@@ -23,6 +23,7 @@ class KeyIssuer {
   SecretKey derive_link_key(EndpointId first, EndpointId second, uint16_t deployment_generation) const;
   void issue_link_keys(EndpointId local, std::vector<LinkPeer>& links,
                        std::vector<Revocation>& revocations) const;
+  void add_revocation(SiteIndex site, std::vector<Revocation>& revocations) const;
 
   RootSecret root_;
   const DeploymentRecord& record_;

@@ -138,6 +138,11 @@ std::vector<std::string> rotate_keys(const std::filesystem::path& directory, con
     ++record.version;
     problems = deliver_keys(editor, options);
   }
+  if (problems.empty()) {
+    options.report_progress(
+        "A `watch` that can read a historian's own file takes the new keys from it. The historians refuse "
+        "every other copy of this directory until you replace it.");
+  }
   return problems;
 }
 

@@ -4,9 +4,9 @@
 #include <vector>
 
 #include "operations/deployment/alarm_client.h"
-#include "operations/deployment/deployment.h"
 #include "operations/deployment/historian_rotation.h"
 #include "operations/deployment/management_client.h"
+#include "operations/deployment/operator_links.h"
 #include "platform/drivers/monotonic_time.h"
 
 namespace stormmesh {
@@ -14,8 +14,10 @@ namespace {
 
 class DeploymentOrderLink final : public OrderLink {
  public:
-  DeploymentOrderLink(std::vector<LinkPeer> historians, double clock_speed, const Calendar& link_calendar)
-      : historians_(std::move(historians)),
+  DeploymentOrderLink(std::vector<LinkPeer> historians, double clock_speed, const Calendar& link_calendar,
+                      std::shared_ptr<OperatorLinks> links = nullptr)
+      : links_(std::move(links)),
+        historians_(std::move(historians)),
         port_(open_client_port(kOperatorId, historians_, link_calendar)),
         clock_speed_(clock_speed),
         rotation_(historians_.size(), clock_speed) {}
@@ -24,6 +26,7 @@ class DeploymentOrderLink final : public OrderLink {
   size_t get_historian_count() const override { return historians_.size(); }
 
   void send_submission(const OrderSubmission& submission) override {
+    renew_keys();
     port_.send(historians_[rotation_.select_historian(read_monotonic_us() / 1000)].id, Channel::kOrders,
                encode_message(submission));
   }
@@ -44,6 +47,18 @@ class DeploymentOrderLink final : public OrderLink {
   }
 
  private:
+  // An order may wait throughout a rotation.
+  void renew_keys() {
+    for (const LinkPeer& link : links_ ? links_->read_links().links : std::vector<LinkPeer>()) {
+      if (const auto known = std::ranges::find(historians_, link.id, &LinkPeer::id);
+          known != historians_.end()) {
+        *known = link;
+      }
+    }
+    port_.set_peers(historians_);
+  }
+
+  std::shared_ptr<OperatorLinks> links_;  // Null in a cluster.
   std::vector<LinkPeer> historians_;
   LinkPort port_;
   double clock_speed_;
@@ -57,22 +72,14 @@ std::unique_ptr<OrderLink> open_order_link(const LinkPeer& historian, double clo
   return std::make_unique<DeploymentOrderLink>(std::vector{historian}, clock_speed, link_calendar);
 }
 
-std::unique_ptr<OrderLink> open_order_link(std::vector<LinkPeer> historians, const Calendar& calendar) {
-  return std::make_unique<DeploymentOrderLink>(std::move(historians), calendar.clock_speed, calendar);
-}
-
-std::vector<LinkPeer> load_operator_links(const Deployment& deployment) {
-  std::vector<LinkPeer> links;
-  for (const size_t index : deployment.list_historian_indices()) {
-    const HistorianConfig config = deployment.load_historian(index);
-    links.push_back(make_client_link(kOperatorId, config.program, config.links));
-  }
-  return links;
+std::unique_ptr<OrderLink> open_order_link(std::shared_ptr<OperatorLinks> links) {
+  const OperatorLinks::Snapshot snapshot = links->read_links();
+  return std::make_unique<DeploymentOrderLink>(snapshot.links, snapshot.calendar.clock_speed,
+                                               snapshot.calendar, std::move(links));
 }
 
 std::unique_ptr<OrderLink> open_deployment_order_link(const std::filesystem::path& directory) {
-  const Deployment deployment(directory);
-  return open_order_link(load_operator_links(deployment), deployment.get_record().calendar);
+  return open_order_link(std::make_shared<OperatorLinks>(directory));
 }
 
 }  // namespace stormmesh

@@ -12,7 +12,7 @@
 
 namespace stormmesh {
 
-class Deployment;
+class OperatorLinks;
 
 // An operator's way to the historians, for one order. Messages may be lost.
 class OrderLink {
@@ -33,11 +33,8 @@ class OrderLink {
 std::unique_ptr<OrderLink> open_order_link(const LinkPeer& historian, double clock_speed,
                                            const Calendar& link_calendar);
 
-// To the result of load_operator_links.
-std::unique_ptr<OrderLink> open_order_link(std::vector<LinkPeer> historians, const Calendar& calendar);
-
-// One for each historian, with the keys of kOperatorId.
-std::vector<LinkPeer> load_operator_links(const Deployment& deployment);
+// To a deployment's historians, with the keys that `links` has at each repeat.
+std::unique_ptr<OrderLink> open_order_link(std::shared_ptr<OperatorLinks> links);
 
 // Needs the files of the deployment's historians, and not its root secret.
 std::unique_ptr<OrderLink> open_deployment_order_link(const std::filesystem::path& directory);

@@ -10,6 +10,7 @@
 #include "platform/configuration/management.h"
 #include "platform/configuration/process_control.h"
 #include "platform/configuration/program_config.h"
+#include "platform/configuration/revocation_message.h"
 #include "platform/drivers/diagnostics.h"
 #include "platform/drivers/entropy.h"
 #include "platform/support/input_error.h"
@@ -74,7 +75,7 @@ class ManagedProgram {
     devices.exchange_datagrams(std::min(timeout, kMaintenancePeriod), [&](const LinkMessage& message) {
       if (message.peer == kCommissionerId && message.channel == Channel::kManagement) {
         handle_request(message);
-      } else {
+      } else if (!answer_revocation_question(message)) {
         handle_message(message);
       }
     });
@@ -117,6 +118,19 @@ class ManagedProgram {
                                             peers.size(), kSilenceTimeoutUs / 1'000'000, peers.front().id,
                                             format_address(peers.front().address.value_or(SocketAddress{}))));
     }
+  }
+
+  // Returns whether `message` is one.
+  bool answer_revocation_question(const LinkMessage& message) {
+    if (!find_historian_index(message.peer) || message.channel != Channel::kManagement) {
+      return false;
+    }
+    const std::optional<RevocationMessage> question = decode_message<RevocationMessage>(message.payload);
+    if (!question || question->is_answer) {
+      return false;
+    }
+    port_.reply(message, encode_message(question->make_answer(config_.revocations)));
+    return true;
   }
 
   void handle_request(const LinkMessage& message) {

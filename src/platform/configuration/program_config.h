@@ -39,6 +39,9 @@ inline std::string find_config_error(const Calendar& calendar) {
              : "clock_speed must be from 1 to 1000";
 }
 
+// What a revocation adds to a site's generation.
+inline constexpr uint32_t kRevocationStep = 1 << 16;
+
 // A rotation and a revocation both raise a site's generation.
 inline bool has_older_keys(const SiteKeyRing& next, const SiteKeyRing& running) {
   return std::pair(next.current.generation, next.alternate.generation) <

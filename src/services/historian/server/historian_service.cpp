@@ -1,18 +1,25 @@
 #include "services/historian/server/historian_service.h"
 
+#include <cmath>
 #include <sstream>
 
 #include "platform/configuration/managed_program.h"
 #include "platform/drivers/kernel_boot_id.h"
+#include "platform/drivers/monotonic_time.h"
 #include "services/historian/accounts/account_replica.h"
+#include "services/historian/server/config_locator.h"
 #include "services/historian/server/historian_config.h"
 #include "services/historian/server/historian_devices.h"
+#include "services/historian/server/revocation_survey.h"
 #include "services/historian/sqlite/sqlite_files.h"
 #include "services/historian/store/catalogue_table.h"
 #include "services/historian/store/store_identity.h"
 
 namespace stormmesh {
 namespace {
+
+// Fits in a datagram.
+constexpr size_t kMaxLocationBytes = 1200;
 
 class SystemDevices final : public HistorianDevices {
  public:
@@ -47,18 +54,23 @@ class HistorianService {
                    ProcessControl& process)
       : program_(config_path, process,
                  [this](const HistorianConfig&) {
+                   add_locator_link();
+                   unconfirmed_gateways_ = survey_.list_unconfirmed_gateways(program_.get_config());
                    server_.change_settings(devices_->read_ms(), make_settings());
                  }),
         devices_(devices.path.empty() ? std::make_unique<SystemDevices>(
                                             program_.get_config().program.calendar, program_.get_port())
                                       : devices.load_devices<HistorianDevices>(
                                             "stormmesh_open_historian_devices", program_.get_port())),
+        unconfirmed_gateways_(survey_.list_unconfirmed_gateways(program_.get_config())),
         server_(make_settings(), {}, std::bind_front(&HistorianService::make_options, this),
                 std::bind_front(&HistorianService::handle_failure, this)),
         // The machine may have served an earlier deployment, whose accounts must not enter this one.
         accounts_(
             fmt::format("{}.accounts-{}", config_path.string(), program_.get_config().program.deployment_id)),
+        config_path_(absolute(config_path)),
         last_store_path_(config_path.string() + ".last-store") {
+    add_locator_link();
     last_stores_text_ = exists(last_store_path_) ? read_text_file(last_store_path_, kMaxConfigBytes)
                                                  : find_configured_previous_store() + "\n";
     for (const std::string& store : list_last_stores()) {
@@ -85,7 +97,8 @@ class HistorianService {
                                             ? server_.find_historian()->get_peer_dependence()
                                             : PeerDependence{};
       program_.set_peer_bits(dependence.needed_bits, dependence.silent_bits);
-      program_.serve(*this, Duration::max(), get_readiness(),
+      advance_survey();
+      program_.serve(*this, get_wait_timeout(), get_readiness(),
                      std::bind_front(&HistorianService::handle_message, this));
     }
     server_.close_store(devices_->read_ms());
@@ -113,8 +126,52 @@ class HistorianService {
     return historian->has_complete_replicas() ? Readiness::kSettled : Readiness::kWorking;
   }
 
+  // Without its key, a gateway's own items are rejected and requested again. Those that it relays are stored.
   ServerSettings make_settings() const {
-    return program_.get_config().make_settings(program_.get_directory());
+    ServerSettings settings = program_.get_config().make_settings(program_.get_directory());
+    for (const SiteIndex gateway : unconfirmed_gateways_) {
+      draw_random_bytes(settings.keys.sites[gateway].current.record_key);
+      draw_random_bytes(settings.keys.sites[gateway].alternate.record_key);
+    }
+    return settings;
+  }
+
+  void add_locator_link() {
+    const HistorianConfig& config = program_.get_config();
+    std::vector<LinkPeer> links = config.links;
+    links.push_back(make_locator_link(config));
+    program_.get_port().set_peers(links, config.revocations);
+  }
+
+  Duration get_wait_timeout() const {
+    const double speed = program_.get_config().program.calendar.clock_speed;
+    return survey_.is_deferring() ? Duration(std::llround(speed * RevocationSurvey::kRoundPeriodUs / 1000))
+                                  : Duration::max();
+  }
+
+  void advance_survey() {
+    survey_.advance(read_monotonic_us(), program_.get_config(), program_.get_port());
+    if (survey_.is_deferring()) {
+      return;
+    }
+    if (!unconfirmed_gateways_.empty()) {
+      update_unconfirmed_gateways();
+    }
+    survey_.release_messages(program_.get_config(), std::bind_front(&HistorianService::answer_message, this));
+  }
+
+  void update_unconfirmed_gateways() {
+    const std::vector<SiteIndex> gateways = survey_.list_unconfirmed_gateways(program_.get_config());
+    if (std::exchange(unconfirmed_gateways_, gateways) != gateways) {
+      server_.change_settings(devices_->read_ms(), make_settings());
+    }
+    if (gateways.empty()) {
+      survey_faults_.clear_fault();
+    } else {
+      survey_faults_.report_fault(
+          "a gateway's own records wait until another gateway or historian answers, since it may have been "
+          "revoked");
+    }
   }
 
   // Empty unless `previous_store` has this deployment's history. It may never have been used, or be long
@@ -186,6 +243,26 @@ class HistorianService {
   }
 
   void handle_message(const LinkMessage& message) {
+    const HistorianConfig& config = program_.get_config();
+    // A pause may have ended during the wait for this message.
+    survey_.advance(read_monotonic_us(), config, program_.get_port());
+    if (message.peer == kLocatorId) {
+      program_.get_port().reply(
+          message, encode_message(ConfigLocation{config_path_.string().substr(0, kMaxLocationBytes),
+                                                 get_key_generations(config).first}));
+    } else if (message.channel == Channel::kManagement) {
+      if (std::optional<HistorianConfig> next = survey_.handle_answer(message, config)) {
+        program_.impose_config(std::move(*next));
+      }
+      advance_survey();
+    } else if (survey_.is_deferring() && message.peer < config.sites.size()) {
+      survey_.defer_message(message);
+    } else {
+      answer_message(message);
+    }
+  }
+
+  void answer_message(const LinkMessage& message) {
     std::vector<uint8_t> reply;
     if (message.peer == kOperatorId) {
       reply = accounts_.answer_message(message.channel, message.payload);
@@ -202,8 +279,12 @@ class HistorianService {
   std::unique_ptr<HistorianDevices> devices_;
   FaultLog store_faults_{"store"};
   bool has_opened_store_ = false;
+  RevocationSurvey survey_;
+  std::vector<SiteIndex> unconfirmed_gateways_;
+  FaultLog survey_faults_{"revocations"};
   HistorianServer server_;
   AccountReplica accounts_;
+  std::filesystem::path config_path_;
   std::filesystem::path last_store_path_;
   // One line for each `store` whose history has not been copied yet, and then the one that was last open.
   std::string last_stores_text_;

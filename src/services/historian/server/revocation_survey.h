@@ -1,0 +1,53 @@
+// A historian that was down, paused or cut off during `stormmesh revoke` learns of it from its witnesses: the
+// other historians and the gateways. A notice proves itself, so a stolen gateway can only withhold one.
+//
+// After a start or a pause, what the sites send is deferred until every witness has answered, or for about a
+// second. A gateway stays unconfirmed until a witness other than itself has answered.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "services/historian/server/historian_config.h"
+
+namespace stormmesh {
+
+// Every `now_us` is real time on one monotonic clock.
+class RevocationSurvey {
+ public:
+  static constexpr int64_t kRoundPeriodUs = 50'000;
+
+  // Sends the questions that are due. Call it in each turn, and each kRoundPeriodUs while is_deferring().
+  void advance(int64_t now_us, const HistorianConfig& config, LinkEndpoint& endpoint);
+  // Returns `config` with the revocations that `answer` proves, or nullopt if it proves none.
+  std::optional<HistorianConfig> handle_answer(const LinkMessage& answer, const HistorianConfig& config);
+
+  bool is_deferring() const { return round_count_ < kDeferringRoundCount; }
+  void defer_message(const LinkMessage& message);
+  // Once is_deferring() is false. Drops the messages of sites that `config` has no link to.
+  void release_messages(const HistorianConfig& config, const LinkEndpoint::Handler& handle_message);
+
+  // Those whose own records must wait. Only with a second historian and a second witness, because a single
+  // failure would otherwise hide the gateway's site.
+  std::vector<SiteIndex> list_unconfirmed_gateways(const HistorianConfig& config) const;
+
+ private:
+  // Rounds and no time, so that a slow opening of the store uses none up.
+  static constexpr int kDeferringRoundCount = 20;
+
+  struct DeferredMessage {
+    LinkMessage message;
+    std::vector<uint8_t> payload;
+  };
+
+  int round_count_ = 0;  // Since the start or the last pause.
+  int64_t last_turn_us_ = 0;
+  int64_t next_round_us_ = 0;
+  std::set<EndpointId> recent_witnesses_;  // Those that have answered since then.
+  std::set<EndpointId> witnesses_;         // Those that have answered since the start.
+  std::vector<DeferredMessage> deferred_messages_;
+};
+
+}  // namespace stormmesh

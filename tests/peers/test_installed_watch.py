@@ -1,0 +1,85 @@
+"""A `watch` that runs from a copy of the deployment, as in docs/install.md, across `rotate-keys`."""
+
+import shutil
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+from deployment.conftest import TIMEOUT_S, Pilot, pilot, replace_text, wait_until  # noqa: E402, F401
+from login_client import Client, run_command, start_watch  # noqa: E402
+from peers.test_several_historians import add_historian, start_historian, wait_until_caught_up  # noqa: E402
+
+
+def commission_with_tokens(rig: Pilot, *names: str) -> list[str]:
+    replace_text(rig.path / "field.toml", r'"historian\.sqlite"', f'"{rig.deployment}/historian.sqlite"')
+    rig.commission()
+    rig.start_everything()
+    for name in names:
+        run_command("account", "add", rig.deployment, name, "--role", "operator", "--no-password")
+    return [run_command("token", "add", rig.deployment, name, "laptop").strip() for name in names]
+
+
+def copy_deployment(rig: Pilot, name: str) -> Path:
+    return Path(shutil.copytree(rig.deployment, rig.path / name, dirs_exist_ok=True,
+                                ignore=shutil.ignore_patterns("root.key", "*.sqlite*", "*.tmp*")))
+
+
+def send_lockout(destination: object, asset: str, token: str) -> str:
+    return run_command("lockout", destination, asset, "--wait-s", TIMEOUT_S / 2, token=token)
+
+
+def read_status(url: str, token: str) -> tuple[int, str]:
+    return Client(url, Authorization=f"Bearer {token}").send_request("/api/state")
+
+
+def test_a_running_watch_follows_a_rotation_and_another_copy_is_shut_out(pilot: Pilot) -> None:  # noqa: F811
+    crew_token, leaver_token = commission_with_tokens(pilot, "crew", "leaver")
+    installed_copy, withdrawn_copy = (copy_deployment(pilot, name) for name in ("installed", "withdrawn"))
+    with start_watch(installed_copy) as url, ThreadPoolExecutor() as executor:
+        # This order waits throughout the rotation.
+        pilot.stop_plc("N7")
+        waiting_order = executor.submit(send_lockout, url, "G_N7", crew_token)
+        wait_until(lambda: pilot.query("SELECT 1 FROM orders"))
+        pilot.run_command("rotate-keys")
+        assert "acknowledged" in send_lockout(url, "G_R2", crew_token)
+        pilot.start_plc("N7")
+        assert "acknowledged" in waiting_order.result()
+        assert read_status(url, leaver_token)[0] == 200
+        run_command("account", "remove", pilot.deployment, "leaver")
+        wait_until(lambda: read_status(url, leaver_token)[0] == 401)
+    assert "did not answer" in run_command("lockout", withdrawn_copy, "G_N3", token=leaver_token, status=1)
+    assert not pilot.plcs["N3"].gates[0].is_locked_out
+
+
+def test_a_watch_that_missed_two_rotations_reaches_both_historians(pilot: Pilot) -> None:  # noqa: F811
+    add_historian(pilot.path / "field.toml")
+    [token] = commission_with_tokens(pilot, "crew")
+    start_historian(pilot, "historian-2")
+    wait_until_caught_up(pilot, "historian-2")
+    installed_copy = copy_deployment(pilot, "installed")
+    for _ in range(2):
+        pilot.run_command("rotate-keys")
+    pilot.kill_program("historian-2")
+    with start_watch(installed_copy) as url:
+        assert "acknowledged" in send_lockout(url, "G_R2", token)
+    # Only the file of the dead historian is on this machine.
+    assert (installed_copy / "historian.location").read_text() == str(pilot.deployment / "historian.toml")
+    pilot.kill_program("historian")
+    start_historian(pilot, "historian-2")
+    wait_until_caught_up(pilot, "historian-2")
+    assert "acknowledged" in send_lockout(installed_copy, "G_N3", token)
+
+
+def test_a_watch_without_a_historians_file_says_that_its_copy_is_old(pilot: Pilot) -> None:  # noqa: F811
+    [token] = commission_with_tokens(pilot, "crew")
+    installed_copy = copy_deployment(pilot, "installed")
+    pilot.run_command("rotate-keys")
+    config_path = pilot.get_config_path("historian")
+    hidden_path = config_path.rename(pilot.path / "historian.toml")
+    with start_watch(installed_copy) as url:
+        wait_until(lambda: read_status(url, token)[0] == 503)
+        assert "Replace its copy" in read_status(url, token)[1]
+        shutil.copy(hidden_path, installed_copy)
+        wait_until(lambda: read_status(url, token)[0] == 200)
+        assert "acknowledged" in send_lockout(url, "G_R2", token)
