@@ -1,12 +1,13 @@
-"""A `watch` that runs from a copy of the deployment, as in docs/install.md, across `rotate-keys`."""
+"""A `watch` that runs from a copy of the deployment, as in docs/install.md."""
 
+import re
 import shutil
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
-from deployment.conftest import TIMEOUT_S, Pilot, pilot, replace_text, wait_until  # noqa: E402, F401
+from deployment.conftest import HOST, TIMEOUT_S, Pilot, pilot, replace_text, wait_until  # noqa: E402, F401
 from login_client import Client, run_command, start_watch  # noqa: E402
 from peers.test_several_historians import add_historian, start_historian, wait_until_caught_up  # noqa: E402
 
@@ -69,6 +70,19 @@ def test_a_watch_that_missed_two_rotations_reaches_both_historians(pilot: Pilot)
     start_historian(pilot, "historian-2")
     wait_until_caught_up(pilot, "historian-2")
     assert "acknowledged" in send_lockout(installed_copy, "G_N3", token)
+
+
+def test_a_watch_that_is_cut_off_from_a_running_historian_shows_nothing(pilot: Pilot) -> None:  # noqa: F811
+    [token] = commission_with_tokens(pilot, "crew")
+    installed_copy = copy_deployment(pilot, "installed")
+    address = pilot.read_config("historian")["program"]["address"]
+    replace_text(installed_copy / "historian.toml", re.escape(address), f"{HOST}:7398")
+    with start_watch(installed_copy) as url:
+        assert read_status(url, token)[0] == 200
+        wait_until(lambda: read_status(url, token)[0] == 503)
+        assert "cannot reach it" in read_status(url, token)[1]
+        shutil.copy(pilot.get_config_path("historian"), installed_copy)
+        wait_until(lambda: read_status(url, token)[0] == 200)
 
 
 def test_a_watch_without_a_historians_file_says_that_its_copy_is_old(pilot: Pilot) -> None:  # noqa: F811

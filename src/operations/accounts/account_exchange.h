@@ -2,7 +2,12 @@
 #pragma once
 
 #include <filesystem>
+#include <future>
+#include <optional>
+#include <set>
+#include <stop_token>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "operations/deployment/operator_links.h"
@@ -10,16 +15,12 @@
 
 namespace stormmesh {
 
-inline constexpr const char* kOldKeysError =
-    "the historians' keys have been rotated, and this `watch` cannot read a historian's own file. Replace "
-    "its "
-    "copy of the deployment's directory";
-
 struct ExchangeResult {
   size_t confirmed_count = 0;  // The historians that have all of the given table, durably.
   std::vector<std::string> unconfirmed_addresses;  // Of the others.
   bool is_isolated = false;                        // There are historians, and none has answered.
-  bool has_old_keys = false;  // That is because their keys were rotated. Needs follow_rotated_keys.
+  // Why, if one is known to be running. Needs run_continuously.
+  std::string_view isolation_cause;
 };
 
 class AccountExchange {
@@ -30,14 +31,21 @@ class AccountExchange {
   // Gives each historian what it lacks of `table`, and adds to `table` what they have. A silent one costs a
   // second. A directory that is no deployment has no historians.
   ExchangeResult exchange_fields(AccountTable& table);
-  // From now on, each exchange looks for a historian's own file if it needs one; see OperatorLinks.
-  void follow_rotated_keys() { follows_rotated_keys_ = true; }
+  // For `watch`. From now on each exchange follows rotated keys (see OperatorLinks), and one that follows a
+  // failure waits longer, until `stop_token` is set.
+  void run_continuously(std::stop_token stop_token) { stop_token_ = std::move(stop_token); }
 
  private:
+  // Call after each exchange that no historian has answered.
+  bool is_store_advancing();
+
   std::filesystem::path directory_;
   OperatorLinks links_;
-  bool follows_rotated_keys_ = false;
+  std::optional<std::stop_token> stop_token_;
   OperatorLinks::Location location_ = OperatorLinks::Location::kUnknown;
+  bool was_isolated_ = false;
+  std::future<int64_t> heartbeat_reading_;
+  std::set<int64_t> heartbeats_ms_;  // Read since the last answer.
 };
 
 }  // namespace stormmesh

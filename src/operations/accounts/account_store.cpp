@@ -140,11 +140,9 @@ void AccountStore::restore_accounts(const AccountTable& table) {
   });
 }
 
-void AccountStore::follow_rotated_keys() { exchange_.follow_rotated_keys(); }
-
 AccountStore::Contact AccountStore::get_contact() {
   const std::lock_guard lock(mutex_);
-  return {std::chrono::steady_clock::now() - contact_time_, has_old_keys_};
+  return {std::chrono::steady_clock::now() - contact_time_, isolation_cause_};
 }
 
 ExchangeResult AccountStore::synchronise_accounts() {
@@ -158,7 +156,7 @@ ExchangeResult AccountStore::synchronise_accounts() {
   if (!result.is_isolated) {
     contact_time_ = std::chrono::steady_clock::now();
   }
-  has_old_keys_ = result.has_old_keys;
+  isolation_cause_ = result.isolation_cause;
   const bool lacks_marker =
       accounts_->are_logins_required() && Deployment::is_deployment(directory_) && !has_login_marker();
   const bool must_save = (!is_file_current_ || lacks_marker) && file_error_.empty();

@@ -33,13 +33,13 @@ class AccountStore {
   void restore_accounts(const AccountTable& table);
   // Exchanges changes with a deployment's historians; see AccountExchange. Only one thread may call this.
   ExchangeResult synchronise_accounts();
-  // See AccountExchange. Call it before synchronise_accounts.
-  void follow_rotated_keys();
+  // See AccountExchange. Only the thread of synchronise_accounts may call this.
+  void run_continuously(std::stop_token stop_token) { exchange_.run_continuously(std::move(stop_token)); }
 
   struct Contact {
     // Since a historian last answered synchronise_accounts, or since the construction.
     std::chrono::steady_clock::duration age;
-    bool has_old_keys = false;  // See ExchangeResult.
+    std::string_view isolation_cause;  // See ExchangeResult.
   };
   Contact get_contact();
 
@@ -60,7 +60,7 @@ class AccountStore {
   bool has_login_marker_ = false;  // DeploymentRecord::requires_logins.
   std::string file_error_;
   std::chrono::steady_clock::time_point contact_time_ = std::chrono::steady_clock::now();
-  bool has_old_keys_ = false;
+  std::string_view isolation_cause_;
   FaultLog file_faults_{"accounts"};
 };
 

@@ -137,9 +137,9 @@ HttpResponse AccessControl::handle_with_accounts(const HttpRequest& request, con
   }
   const AccountStore::Contact contact = store_.get_contact();
   Login login = caller.account.login;
-  login.is_confirmed = !contact.has_old_keys && contact.age < settings_.unconfirmed_write_timeout;
-  if (contact.has_old_keys && !is_post) {
-    throw Refusal(503, kOldKeysError);
+  login.is_confirmed = contact.isolation_cause.empty() && contact.age < settings_.unconfirmed_write_timeout;
+  if (!contact.isolation_cause.empty() && !is_post) {
+    throw Refusal(503, std::string(contact.isolation_cause));
   }
   if (is_post ? path == "/api/password" && !login.is_confirmed
               : contact.age >= settings_.unconfirmed_read_timeout) {

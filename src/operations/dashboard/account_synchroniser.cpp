@@ -10,8 +10,8 @@ constexpr std::chrono::seconds kExchangePeriod{2};
 void synchronise_once(AccountStore& store, FaultLog& faults) {
   try {
     const ExchangeResult result = store.synchronise_accounts();
-    if (result.has_old_keys) {
-      faults.report_fault(kOldKeysError);
+    if (!result.isolation_cause.empty()) {
+      faults.report_fault(result.isolation_cause);
     } else if (result.unconfirmed_addresses.empty() || !store.read_accounts()->are_logins_required()) {
       faults.clear_fault();
     } else {
@@ -27,9 +27,10 @@ void synchronise_once(AccountStore& store, FaultLog& faults) {
 
 std::jthread start_account_synchroniser(AccountStore& store) {
   FaultLog faults("copies of the accounts");
-  store.follow_rotated_keys();
+  store.run_continuously({});
   synchronise_once(store, faults);
   return std::jthread([&store, faults](const std::stop_token& stop_token) mutable {
+    store.run_continuously(stop_token);
     std::mutex mutex;
     std::unique_lock lock(mutex);
     std::condition_variable_any timer;
