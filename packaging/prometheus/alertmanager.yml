@@ -4,7 +4,8 @@ route:
   # One page for each kind of alarm lists all its sites, so a storm or a failed backhaul sends few.
   group_by: [job, alertname, alarm, priority]
   group_wait: 20s
-  group_interval: 5m
+  # An alert that begins and ends between two notifications of its group never pages.
+  group_interval: 20s
   repeat_interval: 4h
   routes:
     - matchers: [priority = low]

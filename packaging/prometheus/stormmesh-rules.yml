@@ -3,13 +3,32 @@
 groups:
   - name: stormmesh
     rules:
-      # While no target has current data, an alarm is unknown and not over. It keeps its last state, so that
-      # an outage sends neither a false "resolved" nor a second page.
-      - record: job:stormmesh_active_alarm:latched
+      # What a historian says of a site is ignored while only other historians hear that site.
+      - record: instance:stormmesh_site_reporting:outdated
+        expr: stormmesh_site_reporting == 0 and on (job, site) stormmesh_site_reporting == 1
+
+      # An alert lasts until its alarm is known to be over, also if it becomes a consequence or changes its
+      # priority. While no target has current data of its site, it is unknown and not over, so that an outage
+      # sends neither a false "resolved" nor a second page.
+      - record: job:stormmesh_active_alarm:held
         expr: >
-          max without (instance) (stormmesh_active_alarm)
+          (job:stormmesh_active_alarm:latched and on (job, alarm, site, outfall)
+            (stormmesh_raised_alarm unless on (job, instance, site) instance:stormmesh_site_reporting:outdated))
+          or (job:stormmesh_active_alarm:latched
+              and on (job, site) max by (job, site) (stormmesh_site_reporting) == 0
+              unless on (job, alarm, site) stormmesh_shelved_alarm)
           or (job:stormmesh_active_alarm:latched and on (job) up
               unless on (job) stormmesh_phase{phase="running"} == 1)
+
+      # A priority that rises pages again, and one that falls does not.
+      - record: job:stormmesh_active_alarm:latched
+        expr: >
+          max without (instance) (
+            (stormmesh_active_alarm{priority="high"}
+             or (stormmesh_active_alarm
+                 unless on (job, alarm, site, outfall) job:stormmesh_active_alarm:held{priority="high"}))
+            unless on (job, instance, site) instance:stormmesh_site_reporting:outdated)
+          or job:stormmesh_active_alarm:held
 
       - alert: StormmeshAlarm
         expr: job:stormmesh_active_alarm:latched{priority="high"}

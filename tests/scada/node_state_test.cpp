@@ -52,13 +52,12 @@ class NodeStateTest : public testing::Test {
     return {metric.is_null ? kNull : metric.value, metric.quality};
   }
 
-  std::vector<std::string> list_alarm_series() const {
-    constexpr std::string_view kName = "stormmesh_active_alarm";
+  std::vector<std::string> list_alarm_series(std::string_view name = "stormmesh_active_alarm") const {
     std::vector<std::string> series;
     std::istringstream lines(format_metrics(state_, city_));
     for (std::string line; std::getline(lines, line);) {
-      if (line.starts_with(kName)) {
-        series.push_back(line.substr(kName.size()));
+      if (line.starts_with(name)) {
+        series.push_back(line.substr(name.size()));
       }
     }
     return series;
@@ -134,12 +133,41 @@ TEST_F(NodeStateTest, ADeadGatewayIsOneSeriesForAllTheSitesBehindIt) {
   EXPECT_EQ(read_metric(kNoSite, "Alarm Counts/high").first, MetricValue(int64_t{1}));
 }
 
+TEST_F(NodeStateTest, EachOfNeighbouringFailuresKeepsItsOwnSeries) {
+  for (const SiteIndex site : {5, 7, 6}) {
+    raise_alarm(site, AlarmCode::kPlcFailure);
+  }
+  EXPECT_THAT(list_alarm_series(),
+              ElementsAre(R"({alarm="plc_failure",site="S5",outfall="",priority="medium"} 3)",
+                          R"({alarm="plc_failure",site="S6",outfall="",priority="medium"} 3)",
+                          R"({alarm="plc_failure",site="S7",outfall="",priority="medium"} 3)"));
+}
+
+TEST_F(NodeStateTest, AConsequenceIsRaisedButNotActive) {
+  raise_alarm(5, AlarmCode::kHighLevel);
+  raise_alarm(6, AlarmCode::kFlood);
+  EXPECT_THAT(list_alarm_series(), ElementsAre(R"({alarm="flood",site="S6",outfall="",priority="high"} 2)"));
+  EXPECT_THAT(list_alarm_series("stormmesh_raised_alarm"),
+              ElementsAre(R"({alarm="flood",site="S6",outfall=""} 1)",
+                          R"({alarm="high_level",site="S5",outfall=""} 1)"));
+}
+
+TEST_F(NodeStateTest, AnAlarmFromBeforeTheHistoriansBootHasNoSeries) {
+  raise_alarm(1, AlarmCode::kSpill);
+  state_.statuses[1].catch_up_stage = CatchUpStage::kUnknown;
+  EXPECT_THAT(list_alarm_series(), IsEmpty());
+  EXPECT_THAT(list_alarm_series("stormmesh_site_reporting"), testing::Contains(R"({site="S1"} 0)"));
+}
+
 TEST_F(NodeStateTest, ShelvingEndsASeriesAndAcknowledgingDoesNot) {
   raise_alarm(5, AlarmCode::kStuckActuator);
   state_.alarm_actions = {{AlarmActionKind::kAcknowledge, {"stuck_actuator", 5, 0}}};
   EXPECT_THAT(list_alarm_series(), testing::SizeIs(1));
   state_.alarm_actions = {{AlarmActionKind::kShelve, {"stuck_actuator", 5}, "alice", 0, 1000}};
   EXPECT_THAT(list_alarm_series(), IsEmpty());
+  EXPECT_THAT(list_alarm_series("stormmesh_raised_alarm"), IsEmpty());
+  EXPECT_THAT(list_alarm_series("stormmesh_shelved_alarm"),
+              ElementsAre(R"({alarm="stuck_actuator",site="S5"} 1)"));
   EXPECT_EQ(read_metric(5, "Alarms/stuck_actuator").first, MetricValue(true));
 }
 

@@ -100,3 +100,14 @@ def test_a_dead_gateway_is_one_alert_that_outlasts_a_dead_historian_and_a_dead_w
 
     pilot.start_program("R2")
     pager.wait_for_alert("resolved", alarm="down", site="R2")
+
+
+def test_each_of_three_neighbouring_plc_failures_pages_and_resolves_by_itself(running_pilot, pager):
+    pilot = running_pilot
+    wait_until(lambda: len(pilot.query("SELECT DISTINCT site FROM levels")) == 10)
+    for site in ("R2", "N4", "N3"):
+        pilot.plcs[site].refuses_requests = True
+        pager.wait_for_alert("firing", alarm="plc_failure", site=site)
+    pilot.plcs["R2"].refuses_requests = False
+    pager.wait_for_alert("resolved", alarm="plc_failure", site="R2")
+    assert {alert["labels"]["site"] for alert in pager.list_alerts("resolved", alarm="plc_failure")} == {"R2"}

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <set>
 
@@ -85,56 +86,117 @@ std::string escape_label_value(const std::string& name) {
   return escaped;
 }
 
-// The outfalls that an alarm's `site` observes, joined. For a spill, each that spills, or else "A or B".
-std::vector<std::string> list_outfall_labels(const AlarmOccurrence& occurrence,
-                                             const std::vector<OutfallState>& outfalls, const City& city) {
+// The `outfall` labels of an occurrence.
+struct OutfallLabels {
+  std::vector<std::string> active;  // Its site's outfalls, joined. For a spill, each that spills, or "A or B".
+  std::vector<std::string> raised;  // Each label that it may have had, unless that outfall's spill has ended.
+};
+
+OutfallLabels list_outfall_labels(std::string_view alarm, SiteIndex site,
+                                  const std::vector<OutfallState>& outfalls, const City& city) {
+  const bool is_spill_alarm = alarm == get_alarm_name(AlarmCode::kSpill);
   std::vector<std::string> names;
-  std::vector<std::string> spilling_names;
+  OutfallLabels labels;
   for (const OutfallState& outfall : outfalls) {
-    if (outfall.site == occurrence.site && outfall.site != kNoSite) {
+    if (outfall.site == site && site != kNoSite) {
       names.push_back(city.model.nodes[outfall.node].name);
-      if (outfall.is_spilling.value_or(false)) {
-        spilling_names.push_back(names.back());
+      if (is_spill_alarm && outfall.is_spilling.value_or(false)) {
+        labels.active.push_back(names.back());
+      }
+      if (is_spill_alarm && outfall.is_spilling.value_or(true)) {
+        labels.raised.push_back(names.back());
       }
     }
   }
-  const bool is_spill_alarm = occurrence.alarm == get_alarm_name(AlarmCode::kSpill);
-  return is_spill_alarm && !spilling_names.empty()
-             ? spilling_names
-             : std::vector{fmt::format("{}", fmt::join(names, is_spill_alarm ? " or " : ", "))};
+  labels.raised.push_back(fmt::to_string(fmt::join(names, is_spill_alarm ? " or " : ", ")));
+  if (labels.active.empty()) {
+    labels.active.push_back(labels.raised.back());
+  }
+  return labels;
 }
 
-// One series for each cause, as the dashboard lists them, so a dead relay is one page for all the sites
-// behind it.
-std::string format_alarm_metrics(const LiveState& state, const City& city) {
-  const std::vector<OutfallState> outfalls = list_outfall_states(state, city);
-  // Names that differ only in bytes that are not UTF-8 share a series, since a scrape may not repeat one.
-  std::map<std::string, size_t> site_counts;
-  for (const Alarm& alarm : list_alarms(state, city)) {
-    if (!alarm.is_active()) {
-      continue;
-    }
-    std::set<SiteIndex> sites;
-    for (const AlarmOccurrence& occurrence : alarm.occurrences) {
-      sites.insert(occurrence.site);
-    }
-    for (const auto& [name, affected_sites] : alarm.consequences) {
-      sites.insert(affected_sites.begin(), affected_sites.end());
-    }
-    const AlarmOccurrence& first = alarm.occurrences.front();
-    for (const std::string& outfall : list_outfall_labels(first, outfalls, city)) {
-      site_counts[fmt::format(R"(alarm="{}",site="{}",outfall="{}",priority="{}")", first.alarm,
-                              escape_label_value(first.site == kNoSite ? "" : city.sites[first.site].name),
-                              escape_label_value(outfall), get_priority_name(alarm.priority))] +=
-          sites.size();
-    }
-  }
-  std::string text =
-      format_metric_header("active_alarm", "gauge", "The sites that each active alarm affects.");
-  for (const auto& [labels, site_count] : site_counts) {
-    text += fmt::format("stormmesh_active_alarm{{{}}} {}\n", labels, site_count);
+// By labels. Names that differ only in bytes that are not UTF-8 share a series, since a scrape may not repeat
+// one.
+using Series = std::map<std::string, size_t>;
+
+std::string format_series(std::string_view name, std::string_view help, const Series& series) {
+  std::string text = format_metric_header(name, "gauge", help);
+  for (const auto& [labels, value] : series) {
+    text += fmt::format("stormmesh_{}{{{}}} {}\n", name, labels, value);
   }
   return text;
+}
+
+std::string format_site_label(SiteIndex site, const City& city) {
+  return fmt::format(R"(site="{}")", site == kNoSite ? "" : escape_label_value(city.sites[site].name));
+}
+
+size_t count_affected_sites(const Alarm& alarm) {
+  std::set<SiteIndex> sites;
+  for (const AlarmOccurrence& occurrence : alarm.occurrences) {
+    sites.insert(occurrence.site);
+  }
+  for (const auto& [name, affected_sites] : alarm.consequences) {
+    sites.insert(affected_sites.begin(), affected_sites.end());
+  }
+  return sites.size();
+}
+
+// Whether the occurrence is known only from a status that was stored before the historian's boot.
+bool predates_boot(const AlarmOccurrence& occurrence, const LiveState& state) {
+  return occurrence.site < state.statuses.size() &&
+         state.statuses[occurrence.site].catch_up_stage == CatchUpStage::kUnknown &&
+         !is_alarm_current(state.statuses[occurrence.site], occurrence.alarm);
+}
+
+// A series names one alarm at one site, so no other site changes its labels but for the priority. An alert
+// starts with `active_alarm`, which omits consequences, and lasts as long as `raised_alarm`.
+std::string format_alarm_metrics(const LiveState& state, const City& city) {
+  const std::vector<OutfallState> outfalls = list_outfall_states(state, city);
+  const auto format_labels = [&](std::string_view alarm, SiteIndex site) {
+    return fmt::format(R"(alarm="{}",{})", alarm, format_site_label(site, city));
+  };
+  const auto format_outfall_labels = [&](std::string_view alarm, SiteIndex site, const std::string& outfall) {
+    return fmt::format(R"({},outfall="{}")", format_labels(alarm, site), escape_label_value(outfall));
+  };
+  Series active;
+  Series raised;
+  Series shelved;
+  const auto add_raised_alarm = [&](std::string_view alarm, SiteIndex site) {
+    for (const std::string& outfall : list_outfall_labels(alarm, site, outfalls, city).raised) {
+      raised[format_outfall_labels(alarm, site, outfall)] = 1;
+    }
+  };
+  for (const Alarm& alarm : list_alarms(state, city)) {
+    const size_t site_count = count_affected_sites(alarm);
+    for (const AlarmOccurrence& occurrence : alarm.occurrences) {
+      const auto& [name, site, raised_ms] = occurrence;
+      if (alarm.state == AlarmState::kShelved) {
+        shelved[format_labels(name, site)] = 1;
+      } else if (alarm.is_active() && !predates_boot(occurrence, state)) {
+        add_raised_alarm(name, site);
+        for (const std::string& outfall : list_outfall_labels(name, site, outfalls, city).active) {
+          active[fmt::format(R"({},priority="{}")", format_outfall_labels(name, site, outfall),
+                             get_priority_name(alarm.priority))] += site_count;
+        }
+      }
+    }
+    for (const auto& [name, sites] : alarm.consequences) {
+      if (alarm.is_active() && is_alarm_name(name)) {
+        std::ranges::for_each(sites, std::bind_front(add_raised_alarm, name));
+      }
+    }
+  }
+  Series reporting;
+  for (SiteIndex site = 0; site < std::min(state.statuses.size(), city.sites.size()); ++site) {
+    if (!state.statuses[site].is_retired) {
+      reporting[format_site_label(site, city)] = is_reporting(state.statuses[site]) ? 1 : 0;
+    }
+  }
+  return format_series("active_alarm", "The sites that the cause of each active alarm affects.", active) +
+         format_series("raised_alarm", "1 for each active alarm and each of its consequences.", raised) +
+         format_series("shelved_alarm", "1 for each shelved alarm.", shelved) +
+         format_series("site_reporting", "Whether the historian has a current status of the site.", reporting);
 }
 
 // A retraction lowers a total, which would read as a reset, so a new label value starts another series.

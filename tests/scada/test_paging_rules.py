@@ -1,0 +1,77 @@
+"""The shipped rules in `promtool test rules`, on series that the test writes. A step is one minute."""
+
+import json
+import re
+import subprocess
+from pathlib import Path
+
+from deployment.conftest import ROOT
+
+DIRECTORY = ROOT / "packaging/prometheus"
+
+
+def make_series(name: str, values: str, instance: str = "a", **labels: str) -> dict[str, str]:
+    """`values` has a digit for each step, or `-` while the series is absent."""
+    text = ",".join(f'{key}="{value}"' for key, value in dict(job="stormmesh", instance=instance, **labels).items())
+    return {"series": f"{name}{{{text}}}", "values": " ".join(values).replace("-", "stale")}
+
+
+def make_target(reporting: str, instance: str = "a") -> list[dict[str, str]]:
+    """A running historian. `reporting` says at which steps it hears the site R2."""
+    return [make_series("up", "1" * len(reporting), instance),
+            make_series("stormmesh_phase", "1" * len(reporting), instance, phase="running"),
+            make_series("stormmesh_site_reporting", reporting, instance, site="R2")]
+
+
+def make_alarm(raised: str, instance: str = "a", **active_by_priority: str) -> list[dict[str, str]]:
+    return [make_series("stormmesh_raised_alarm", raised, instance, alarm="x", site="R2"),
+            *(make_series("stormmesh_active_alarm", values, instance, alarm="x", site="R2", priority=priority)
+              for priority, values in active_by_priority.items())]
+
+
+def assert_alerts(directory: Path, series: list[dict[str, str]], **expected_by_priority: str) -> None:
+    checks = [{"expr": f'count(ALERTS{{alertname="StormmeshAlarm",priority="{priority}"}})', "eval_time": f"{step}m",
+               "exp_samples": [{"labels": "{}", "value": 1}] if value == "1" else []}
+              for priority, values in expected_by_priority.items() for step, value in enumerate(values)]
+    (directory / "test.yml").write_text(json.dumps({
+        "rule_files": [str(DIRECTORY / "stormmesh-rules.yml")], "evaluation_interval": "1m",
+        "tests": [{"interval": "1m", "input_series": series, "promql_expr_test": checks}]}))
+    result = subprocess.run(["promtool", "test", "rules", directory / "test.yml"], capture_output=True, text=True)
+    assert result.returncode == 0, result.stdout + result.stderr
+
+
+def test_an_alert_outlasts_its_change_into_a_consequence(tmp_path: Path) -> None:
+    assert_alerts(tmp_path, make_target("111111") + make_alarm("-1111-", medium="-11---"), medium="-1111-")
+
+
+def test_a_consequence_starts_no_alert(tmp_path: Path) -> None:
+    assert_alerts(tmp_path, make_target("111") + make_alarm("111"), medium="---", high="---")
+
+
+def test_a_rising_priority_adds_an_alert_and_resolves_none(tmp_path: Path) -> None:
+    assert_alerts(tmp_path, make_target("111111") + make_alarm("11111-", medium="11--1-", high="--11--"),
+                  medium="11111-", high="--111-")
+
+
+def test_a_falling_priority_adds_no_alert(tmp_path: Path) -> None:
+    assert_alerts(tmp_path, make_target("11111") + make_alarm("1111-", high="11---", medium="--11-"),
+                  high="1111-", medium="-----")
+
+
+def test_an_isolated_historian_neither_holds_nor_starts_an_alert(tmp_path: Path) -> None:
+    assert_alerts(tmp_path, make_target("111111") + make_alarm("11--1-", high="11--1-")
+                  + make_target("100000", "b") + make_alarm("111111", "b", high="111111"), high="11--1-")
+
+
+def test_an_alert_lasts_while_no_historian_hears_its_site(tmp_path: Path) -> None:
+    assert_alerts(tmp_path, make_target("11001") + make_alarm("11---", high="11---"), high="1111-")
+
+
+def test_shelving_ends_the_alert_of_a_site_that_does_not_report(tmp_path: Path) -> None:
+    shelving = make_series("stormmesh_shelved_alarm", "--11", alarm="x", site="R2")
+    assert_alerts(tmp_path, [*make_target("0000"), *make_alarm("11--", medium="11--"), shelving], medium="11--")
+
+
+def test_a_later_alert_of_a_group_waits_no_longer_than_the_first() -> None:
+    text = (DIRECTORY / "alertmanager.yml").read_text()
+    assert re.findall(r"group_interval: (\w+)", text) == re.findall(r"group_wait: (\w+)", text) != []
