@@ -12,6 +12,7 @@
 #include "common/fall_list.h"
 #include "core/controller/event_log/spill_logger.h"
 #include "core/plc/meter_points.h"
+#include "core/plc/stop_detector.h"
 #include "log/test_disk.h"
 #include "log/test_records.h"
 #include "services/historian/meters/meter_replay.h"
@@ -74,18 +75,27 @@ class Metering : public testing::Test {
     Arena& arena = storage.reset();
     EventLog log(config, arena, disk, ++epoch);
     SpillLogger logger(config, arena);
+    StopDetector stop_detector;
     for (; now_s < end_s; now_s += 5) {
+      const bool is_stopped = stop_script(static_cast<double>(now_s)) != 0;
+      const bool may_follow_stop = stop_detector.add_sample(
+          now_s * 1000, is_stopped ? std::optional(PlcFault{PlcError::kStoppedClock}) : std::nullopt, {});
+      if (is_stopped) {
+        continue;
+      }
       const double total_m3 = script(static_cast<double>(now_s)) * point.scale + point.offset.value_or(0);
       const int64_t total_ml = std::isnan(total_m3) ? kNoReadingMl : std::llround(total_m3 * 1e6);
       const MeterQuality quality{static_cast<uint16_t>(reset_script(static_cast<double>(now_s))),
                                  fault_script(static_cast<double>(now_s)) != 0};
       const Sample sample{.time_ms = (now_s + clock_error_s) * 1000,
                           .totalisers_ml = {&total_ml, 1},
-                          .meter_qualities = &quality};
+                          .meter_qualities = &quality,
+                          .may_follow_stop = may_follow_stop};
       log.handle_sample(sample);
       logger.observe(sample, log);
       logger.set_depth(static_cast<float>(depth_script(static_cast<double>(now_s))));
       log.commit();
+      conditions[now_s] = {.alarm_bits = logger.get_alarm_bits(), .spill_doubts = logger.get_doubts()};
       spill_alarm_s += (logger.get_alarm_bits() & get_alarm_bit(AlarmCode::kSpill)) != 0 ? 5 : 0;
     }
     const std::vector<Record> boot_records = read_log(log);
@@ -99,7 +109,7 @@ class Metering : public testing::Test {
     readings = list_readings(records);
   }
 
-  OutfallSpills find_spills() const {
+  SpillFinder make_finder() const {
     SpillFinder finder("CSO", now_s * 1000);
     for (const StoredRecord& reading : readings) {
       finder.add_reading(reading);
@@ -110,8 +120,10 @@ class Metering : public testing::Test {
     for (const ClockStep& step : clock_steps) {
       finder.add_clock_step(step);
     }
-    return finder.finish({});
+    return finder;
   }
+
+  OutfallSpills find_spills() const { return make_finder().finish({}); }
 
   void expect_result(double volume_m3, size_t unknown_count, bool expects_alarm) const {
     const OutfallSpills outfall = find_spills();
@@ -154,6 +166,8 @@ class Metering : public testing::Test {
   Script depth_script = make_steps({{0, 0}});
   Script reset_script = make_steps({{0, 0}});
   Script fault_script = make_steps({{0, 0}});
+  Script stop_script = make_steps({{0, 0}});    // Of the PLC.
+  std::map<int64_t, SiteCondition> conditions;  // By the time of the sample, in s.
   uint32_t meter_id = 0;
   MeterLedger ledger;
   std::vector<LoggedMeterRecord> records;

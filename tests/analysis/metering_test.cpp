@@ -499,10 +499,10 @@ TEST_F(Metering, ImplausibleLevelSamplesDoNotHideAStall) {
   expect_result(0, 1, true);
 }
 
-TEST_F(Metering, ALevelThatStaysImplausibleShowsNoStall) {
+TEST_F(Metering, ALevelThatStaysImplausibleShowsNoStallButLeavesItsTimeUnknown) {
   depth_script = make_steps({{0, 2.2}, {60, std::nan("")}});
   run_boot(make_steps({{0, kInitialLitres}}), 600);
-  expect_result(0, 0, false);
+  expect_result(0, 1, false);
 }
 
 TEST_F(Metering, BlipsDoNotHideAStall) {
@@ -546,7 +546,7 @@ TEST_F(Metering, TheLevelDisputesNoStepThatItCannotRuleOut) {
     depth_script = level;
     run_boot(make_steps({{0, kInitialLitres}, {3000, kInitialLitres + 7000}, {4000, kInitialLitres + 7100}}),
              4200);
-    expect_result(7.1, 0, false);
+    expect_result(7.1, std::isnan(level(1600)) ? 1 : 0, false);
   }
 }
 

@@ -78,6 +78,24 @@ class PeriodReport : public testing::Test {
     store.commit();
   }
 
+  // As the historian does at a status of the present boot.
+  void measure_clock() {
+    Database database(store.location, StoreAccess::kReadWrite);
+    Transaction transaction(database);
+    ClockStepTable table(1);
+    table.add_lead(now_ms, 0, key_.epoch, clock_lead_ms, clock_lead_ms);
+    table.write_changed_steps(database);
+    transaction.commit();
+  }
+
+  void reboot_with_lead(int64_t lead_ms, bool is_measured) {
+    clock_lead_ms = lead_ms;
+    log_boot();
+    if (is_measured) {
+      measure_clock();
+    }
+  }
+
   OutfallSpills read_outfall(TimeRange period) const {
     return DeploymentHistory(store.location, kCalendar, period).read_spills().at(0);
   }
@@ -196,8 +214,8 @@ TEST_F(PeriodReport, AnOutageAcrossAnEdgeGivesNeitherPeriodAShareOfItsVolume) {
               StartsWith("1,3600,1,1,0,36.000000,0.000000,50.0,false,"));
   EXPECT_THAT(read_return_row({11 * kDayMs, 12 * kDayMs}), StartsWith(",,,,,,0.000000,0.0,false,"));
   EXPECT_THAT(read_return_row({12 * kDayMs, 14 * kDayMs}),
-              StartsWith("1,3600,0,0,1,36.000000,500.000000,50.0,false,"));
-  EXPECT_THAT(read_return_row({9 * kDayMs, 14 * kDayMs}), HasSubstr(",572.000000,0.000000,40.0,true,"));
+              StartsWith("1,3600,1,0,1,36.000000,500.000000,50.0,false,"));
+  EXPECT_THAT(read_return_row({9 * kDayMs, 14 * kDayMs}), HasSubstr(",572.000000,0.000000,40.0,false,"));
 }
 
 TEST_F(PeriodReport, RainThatIsCountedLateBelongsOnlyToAPeriodWithTheWholeOutage) {
@@ -225,6 +243,123 @@ TEST_F(PeriodReport, ASpillUnderAClockThatWasAYearAheadStaysInItsMonth) {
   log_until(90 * kDayMs);
   commit_log();
   EXPECT_EQ(summarise_spills(read_outfall({31 * kDayMs, 59 * kDayMs})).volume_ml, 36'000'000);
+}
+
+TEST_F(PeriodReport, ASpillAndItsRainUnderAWrongClockAreInThePeriodOfTheirTrueTime) {
+  measure_clock();
+  std::vector<int64_t> edges_ms;
+  for (const int64_t lead_ms : {kHourMs, -kHourMs, 20 * kDayMs, -20 * kDayMs}) {
+    log_until(now_ms + 10 * kDayMs);
+    reboot_with_lead(lead_ms, true);
+    const int64_t edge_ms = edges_ms.emplace_back(now_ms + 10 * kDayMs);
+    log_until(edge_ms - 30 * kMinuteMs);
+    log_until(now_ms + 10 * kMinuteMs, 10, 100);
+    log_until(edge_ms + 20 * kMinuteMs);
+    log_until(now_ms + 5 * kMinuteMs, 10, 100);
+    log_until(edge_ms + kDayMs);
+  }
+  log_until(now_ms + 10 * kDayMs);
+  commit_log();
+  for (const int64_t edge_ms : edges_ms) {
+    EXPECT_EQ(read_return_row({edge_ms - kDayMs, edge_ms}),
+              "1,600,1,0,0,6.000000,0.000000,100.0,true,true,1.00,100.0\n");
+    EXPECT_EQ(read_return_row({edge_ms, edge_ms + kDayMs}),
+              "1,300,0,0,0,3.000000,0.000000,100.0,true,true,0.50,100.0\n");
+  }
+}
+
+// The parameters say whether the historian has measured the right clocks, and the reset ones.
+class ResetClock : public PeriodReport, public testing::WithParamInterface<std::pair<bool, bool>> {};
+
+TEST_P(ResetClock, ChangesNoEarlierReturn) {
+  const TimeRange period{39 * kDayMs, 40 * kDayMs};
+  if (GetParam().first) {
+    measure_clock();
+  }
+  log_until(period.from_ms + kHourMs);
+  log_until(now_ms + kHourMs, 10);
+  log_until(41 * kDayMs);
+  commit_log();
+  const std::string row = read_return_row(period);
+  EXPECT_THAT(row, StartsWith("1,3600,1,1,0,36.000000,0.000000,100.0,true,"));
+  for (int boot_index = 0; boot_index < 3; ++boot_index) {
+    reboot_with_lead(boot_index < 2 ? -now_ms : 0, boot_index < 2 ? GetParam().second : GetParam().first);
+    log_until(now_ms + kHourMs);
+    commit_log();
+    if (GetParam().first || boot_index == 2) {
+      EXPECT_EQ(read_return_row(period), row) << boot_index;
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, ResetClock,
+                         testing::Values(std::pair(true, true), std::pair(true, false),
+                                         std::pair(false, false)));
+
+TEST_F(PeriodReport, ASpillInABootOfUnknownDateLeavesBothPeriodsIncomplete) {
+  measure_clock();
+  log_until(10 * kDayMs - 10 * kMinuteMs);
+  now_ms += 15 * kMinuteMs;
+  reboot_with_lead(-now_ms, false);
+  log_until(now_ms + kMinuteMs, 10);
+  log_until(now_ms + kMinuteMs);
+  reboot_with_lead(0, true);
+  log_until(12 * kDayMs);
+  commit_log();
+  EXPECT_FALSE(summarise_spills(read_outfall({9 * kDayMs, 10 * kDayMs})).is_complete);
+  EXPECT_FALSE(summarise_spills(read_outfall({10 * kDayMs, 11 * kDayMs})).is_complete);
+}
+
+TEST_F(PeriodReport, AClockThatIsSetForwardInASpillAddsNothingToTheCount) {
+  measure_clock();
+  log_until(10 * kDayMs);
+  reboot_with_lead(-2 * kDayMs, true);
+  log_until(now_ms + 5 * kMinuteMs, 10);
+  reboot_with_lead(0, true);
+  log_until(now_ms + 5 * kMinuteMs, 10);
+  log_until(12 * kDayMs);
+  commit_log();
+  EXPECT_EQ(summarise_spills(read_outfall({})).count_12_24, 1);
+}
+
+TEST_F(PeriodReport, WaterOfAnOutageAddsItsVolumeAndOneCountButNoDuration) {
+  log_until(10 * kDayMs);
+  now_ms += 3 * kDayMs;
+  total_ml += 3'000'000;
+  log_boot();
+  log_until(20 * kDayMs);
+  commit_log();
+  EXPECT_THAT(read_return_row({5 * kDayMs, 15 * kDayMs}),
+              StartsWith("1,5,1,0,1,3.000000,0.000000,70.0,false,"));
+}
+
+TEST_F(PeriodReport, AnyFlowCountsByThe12And24HourRule) {
+  log_until(2 * kDayMs);
+  total_ml += 500;
+  log_reading(SpillPhase::kStart, 5000);
+  log_reading(SpillPhase::kStop, 10'000);
+  log_until(4 * kDayMs);
+  commit_log();
+  EXPECT_EQ(summarise_spills(read_outfall({})).count_12_24, 1);
+}
+
+// The second block starts at 18:00, in the first period.
+TEST_F(PeriodReport, ABlockCountsInThePeriodOfItsFirstDischarge) {
+  for (const int64_t time_ms : {9 * kDayMs + 6 * kHourMs, 10 * kDayMs + 3 * kHourMs}) {
+    log_until(time_ms);
+    log_until(now_ms + kMinuteMs, 10);
+  }
+  log_until(12 * kDayMs);
+  commit_log();
+  EXPECT_EQ(summarise_spills(read_outfall({9 * kDayMs, 10 * kDayMs})).count_12_24, 1);
+  EXPECT_EQ(summarise_spills(read_outfall({10 * kDayMs, 11 * kDayMs})).count_12_24, 1);
+}
+
+TEST_F(PeriodReport, APeriodWhoseEndNoReadingConfirmsIsProvisional) {
+  log_until(kDayMs + kMinuteMs);
+  commit_log();
+  EXPECT_THAT(read_return_row({0, kDayMs}), HasSubstr(",true,false,"));
+  EXPECT_THAT(read_return_row({0, kDayMs + 30'000}), HasSubstr(",true,true,"));
 }
 
 TEST_F(PeriodReport, AMonthReadsASmallPartOfTenYears) {
@@ -342,7 +477,8 @@ TEST_P(RandomPeriods, AddUpToTheWholeHistory) {
     });
     if (is_measured && outage.to_ms - outage.from_ms > 70'000 && std::erase_if(edges_ms, is_inside) > 0) {
       expected[0] -= 1'000'000;
-      expected[1] -= outage.to_ms - outage.from_ms;
+      // Its duration is a lower bound of one sample, unless it is as short as a restart.
+      expected[1] -= outage.to_ms - outage.from_ms > 185'000 ? 5000 : outage.to_ms - outage.from_ms;
       expected[3] += 1'000'000;
     }
   }

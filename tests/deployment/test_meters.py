@@ -376,7 +376,8 @@ def test_a_clock_that_is_set_forward_while_its_controller_is_down_does_not_lengt
     replace_text(pilot.get_machine_path("R2"), r"^start_unix_s = .*",
                  f"start_unix_s = {start_unix_s - step_s // SPEED}")
     pilot.start_program("R2")
-    spill_until("SELECT 1 FROM clock_steps", "SELECT 1 FROM records WHERE epoch > 1 AND reason = 'continue'")
+    spill_until("SELECT 1 FROM clock_steps WHERE epoch > 1",
+                "SELECT 1 FROM records WHERE epoch > 1 AND reason = 'continue'")
     plc.level_m = 0.3
     plc.pending_steps_litres.clear()
     wait_until(lambda: pilot.query("SELECT 1 FROM records WHERE epoch > 1 AND reason = 'stop'"))

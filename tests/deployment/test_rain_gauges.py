@@ -64,6 +64,27 @@ def test_rain_reaches_the_view_and_the_dashboard_and_a_restart_books_none(pilot,
     assert "rain_gauge_fault" in [alarm["alarm"] for alarm in alarms]
 
 
+def test_rain_that_was_counted_in_a_long_outage_is_not_the_last_hours(pilot, fetch_dashboard):
+    def read_heartbeat_ms():
+        return pilot.query("SELECT time_ms FROM heartbeat")[0][0]
+
+    map_gauge(pilot.path / "field.toml")
+    pilot.commission(speed=200)
+    plc = pilot.start_plc("R2")
+    plc.store["i"].setValues(COUNTER_ADDRESS, [5000])
+    pilot.start_program("historian")
+    pilot.start_program("R2")
+    wait_until(lambda: pilot.list_sites_with("rain"))
+    plc.refuses_requests = True
+    plc.store["i"].setValues(COUNTER_ADDRESS, [5100])
+    end_ms = read_heartbeat_ms() + 4_000_000
+    wait_until(lambda: read_heartbeat_ms() > end_ms)
+    plc.refuses_requests = False
+    wait_until(lambda: pilot.query("SELECT 1 FROM rain WHERE rain_mm > 0"))
+    [gauge] = wait_until(lambda: json.loads(fetch_dashboard("/api/state"))["rain_gauges"])
+    assert (gauge["last_hour_mm"], gauge["is_lower_bound"]) == (0, True)
+
+
 def test_heavy_rain_at_one_of_the_examples_gauges_revokes_the_permits_of_other_sites(
         running_pilot: Pilot) -> None:
     tip_counts = itertools.count(step=10)

@@ -215,7 +215,7 @@ class DeviceChecker {
     FallList falls(meter.readings);
     for (const MarkedStep& step : meter.marked_steps) {
       if (step.is_at_crest
-              ? !is_near_crest(site, step.interval)
+              ? !is_near_crest(site, step.interval) && !lacks_witness(site, step.interval)
               : !has_cause(step) && !precedes_rest_at_zero(step, meter) &&
                     !(step.is_suspect && falls.take_cause(step.interval.end_ms, step.change_ml))) {
         violations_.push_back(fmt::format("{} has an unknown volume at {} s without a cause", name,
@@ -234,11 +234,26 @@ class DeviceChecker {
 
   // Whether the true level came within 5 cm of the lowest at which `site` can spill.
   bool is_near_crest(const Site& site, const TimeInterval& interval) const {
-    const OverflowCrest crest = find_overflow_crest(city_, tree_, site).value();
-    return std::ranges::any_of(frames_, [&](const TimeSeriesFrame& frame) {
-      return interval.start_ms - kMarginMs <= frame.time_ms && frame.time_ms <= interval.end_ms + kMarginMs &&
-             frame.node_depths_mm[site.node] >= 1000 * (crest.depth_m - crest.uncertain_range_m) - 50;
-    });
+    const std::optional<OverflowCrest> crest = find_overflow_crest(city_, tree_, site);
+    return crest && std::ranges::any_of(frames_, [&](const TimeSeriesFrame& frame) {
+             return interval.start_ms - kMarginMs <= frame.time_ms &&
+                    frame.time_ms <= interval.end_ms + kMarginMs &&
+                    frame.node_depths_mm[site.node] >=
+                        1000 * (crest->depth_m - crest->uncertain_range_m) - 50;
+           });
+  }
+
+  // Whether the level was in doubt, or the PLC had an outage through which no clock shows that it ran.
+  bool lacks_witness(const Site& site, const TimeInterval& interval) const {
+    const auto has_kind = [&](const TimeInterval& span, std::initializer_list<FaultKind> kinds) {
+      return has_fault(span, [&](const Fault& fault) { return std::ranges::count(kinds, fault.kind) > 0; });
+    };
+    using enum FaultKind;
+    // A controller distrusts a sensor for up to an hour after its fault.
+    return has_kind({interval.start_ms - 3'600'000, interval.end_ms},
+                    {kSensorStuck, kSensorDrift, kSensorSpike, kSensorZero, kPlcInvalidLevel}) ||
+           (has_kind(interval, {kPlcOutage, kPlcBadResponse, kPause}) &&
+            (site.mode == SiteMode::kShadow || has_kind(interval, {kPlcRestart, kPlcReplacement})));
   }
 
   // Whether `step` wraps exactly onto 0, and the count rests there for long enough to hide a whole range. A

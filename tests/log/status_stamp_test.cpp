@@ -3,9 +3,12 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "core/protocol/status_frame.h"
 #include "log/test_network.h"
 #include "services/historian/store/clock_step_table.h"
+#include "services/historian/store/level_table.h"
 
 namespace stormmesh::test {
 namespace {
@@ -112,26 +115,50 @@ TEST_F(StatusStampTest, P3AStepOfAClockWhileItsControllerIsDownIsMeasured) {
     return testing::AllOf(testing::Gt(step_ms - 30'000), testing::Lt(step_ms + 30'000));
   };
   Database database(network_.get_database_path(), StoreAccess::kReadOnly);
-  EXPECT_THAT(
-      read_clock_steps(database),
-      testing::IsSupersetOf({testing::Matcher<ClockStep>(testing::FieldsAre(3, 2, 1, is_near(600'000))),
-                             testing::Matcher<ClockStep>(testing::FieldsAre(5, 3, 2, is_near(900'000)))}));
-  EXPECT_THAT(read_clock_steps(database), testing::Each(testing::Field(&ClockStep::site, testing::Ne(4))));
+  const auto is_lead = [](SiteIndex site, uint32_t epoch, testing::Matcher<int64_t> lead_ms) {
+    return testing::Matcher<ClockStep>(testing::FieldsAre(site, epoch, kHistorianClock, lead_ms));
+  };
+  EXPECT_THAT(read_clock_steps(database),
+              testing::IsSupersetOf({is_lead(3, 1, 0), is_lead(3, 2, is_near(600'000)), is_lead(4, 2, 0),
+                                     is_lead(5, 2, is_near(-900'000)), is_lead(5, 3, 0)}));
 }
 
-TEST_F(StatusStampTest, P3AnUnseenStepOfTheHistoriansClockIsNoStepOfASites) {
-  for (const uint64_t clock_id : {0, 1}) {
+TEST_F(StatusStampTest, P3AWrongClockOfTheHistorianLeavesNoLeadOnceItIsSet) {
+  for (const int64_t offset_ms : {300'000, 600'000, 0}) {
     run_for(3600);
-    network_.sites[5].stop();
     network_.historian.reset();
-    network_.historian_offset_ms -= 300'000;
-    network_.historian_clock_id = clock_id;
+    network_.historian_offset_ms = offset_ms;
+    network_.historian_clock_id += 1;
     network_.start_historian();
-    reboot_with_lag(5, 0);
+    for (int boot_index = 0; boot_index < (offset_ms == 600'000 ? 2 : 0); ++boot_index) {
+      reboot_with_lag(5, 0);
+      run_for(1800);
+    }
   }
   run_for(3600);
   Database database(network_.get_database_path(), StoreAccess::kReadOnly);
-  EXPECT_THAT(read_clock_steps(database), testing::IsEmpty());
+  const std::vector<ClockStep> steps = read_clock_steps(database);
+  EXPECT_THAT(steps, testing::SizeIs(8));
+  EXPECT_THAT(steps, testing::Each(testing::Field(&ClockStep::step_ms, 0)));
+}
+
+TEST_F(StatusStampTest, ALevelHasItsTrueDateUnderAWrongClock) {
+  run_for(7200);
+  reboot_with_lag(3, -3'600'000);
+  reboot_with_lag(5, 3'600'000);
+  run_for(1800);
+  const int64_t from_ms = network_.now_ms;
+  run_for(3600);
+  network_.historian->commit(network_.get_historian_ms());
+  Database database(network_.get_database_path(), StoreAccess::kReadOnly);
+  std::set<SiteIndex> sites;
+  scan_levels(database, [&](const LevelRow& row) {
+    if (const int64_t true_ms = 1000 * row.depth_mm.value_or(0); true_ms >= from_ms) {
+      EXPECT_NEAR(row.time_ms, true_ms, 30'000) << row.site;
+      sites.insert(row.site);
+    }
+  });
+  EXPECT_THAT(sites, testing::IsSupersetOf({3, 5}));
 }
 
 }  // namespace

@@ -12,7 +12,8 @@ DIRECTORY = ROOT / "packaging/prometheus"
 
 def make_series(name: str, values: str, instance: str = "a", **labels: str) -> dict[str, str]:
     """`values` has a digit for each step, or `-` while the series is absent."""
-    text = ",".join(f'{key}="{value}"' for key, value in dict(job="stormmesh", instance=instance, **labels).items())
+    labels |= {"job": "stormmesh", "instance": instance}
+    text = ",".join(f'{key}="{value}"' for key, value in labels.items())
     return {"series": f"{name}{{{text}}}", "values": " ".join(values).replace("-", "stale")}
 
 
@@ -30,13 +31,15 @@ def make_alarm(raised: str, instance: str = "a", **active_by_priority: str) -> l
 
 
 def assert_alerts(directory: Path, series: list[dict[str, str]], **expected_by_priority: str) -> None:
-    checks = [{"expr": f'count(ALERTS{{alertname="StormmeshAlarm",priority="{priority}"}})', "eval_time": f"{step}m",
+    checks = [{"expr": f'count(ALERTS{{alertname="StormmeshAlarm",priority="{priority}"}})',
+               "eval_time": f"{step}m",
                "exp_samples": [{"labels": "{}", "value": 1}] if value == "1" else []}
               for priority, values in expected_by_priority.items() for step, value in enumerate(values)]
     (directory / "test.yml").write_text(json.dumps({
         "rule_files": [str(DIRECTORY / "stormmesh-rules.yml")], "evaluation_interval": "1m",
         "tests": [{"interval": "1m", "input_series": series, "promql_expr_test": checks}]}))
-    result = subprocess.run(["promtool", "test", "rules", directory / "test.yml"], capture_output=True, text=True)
+    result = subprocess.run(["promtool", "test", "rules", directory / "test.yml"], capture_output=True,
+                            text=True)
     assert result.returncode == 0, result.stdout + result.stderr
 
 
@@ -69,7 +72,8 @@ def test_an_alert_lasts_while_no_historian_hears_its_site(tmp_path: Path) -> Non
 
 def test_shelving_ends_the_alert_of_a_site_that_does_not_report(tmp_path: Path) -> None:
     shelving = make_series("stormmesh_shelved_alarm", "--11", alarm="x", site="R2")
-    assert_alerts(tmp_path, [*make_target("0000"), *make_alarm("11--", medium="11--"), shelving], medium="11--")
+    assert_alerts(tmp_path, [*make_target("0000"), *make_alarm("11--", medium="11--"), shelving],
+                  medium="11--")
 
 
 def test_a_later_alert_of_a_group_waits_no_longer_than_the_first() -> None:

@@ -325,7 +325,8 @@ export interface SpillData {
   /** Those in dry weather and the largest of `spill_count` spills, in order of time. */
   spills: SingleSpill[];
   spill_count: number;
-  min_counted_flow_lps: number;
+  /** A deployment counts any flow. */
+  min_counted_flow_lps?: number;
 }
 
 export interface DeployedSite {
@@ -477,6 +478,8 @@ export interface LiveState {
     level_spill_s?: number;
     level_count_12_24?: number;
   }[];
+  /** The river nodes of which it is not known whether they spill now. */
+  unknown_outfalls?: number[];
   rain_gauges: RainGauge[];
   orders: Order[];
   /** Most urgent first. */

@@ -53,19 +53,18 @@ void read_rain(const DeploymentHistory& history, TimeRange range, RecordedPeriod
 
 // The site's records in `context`, and outside it those that state what lasts: boots, modes, alarms and
 // lockouts. They are in key order, and their times count from `origin_ms`.
-std::vector<Record> read_site_log(Database& database, SiteIndex site, TimeRange context, int64_t origin_ms) {
+std::vector<Record> read_site_log(RecordDates& dates, SiteIndex site, TimeRange context, int64_t origin_ms) {
   std::vector<Record> log;
-  const auto add_record = [&](const StoredRecord& stored) {
+  const auto add_record = [&](const StoredRecord& stored, int64_t lead_ms) {
     log.push_back(stored.record);
-    log.back().time_ms -= origin_ms;
+    log.back().time_ms -= lead_ms + origin_ms;
   };
-  database.scan_records({.first_site = site, .last_site = site, .period = context}, add_record);
+  dates.scan_records(site, std::nullopt, context, add_record);
   for (const RecordKind kind :
        {RecordKind::kBoot, RecordKind::kMode, RecordKind::kAlarm, RecordKind::kOrderState}) {
     for (const TimeRange period :
          {TimeRange{.to_ms = context.from_ms}, TimeRange{.from_ms = context.to_ms}}) {
-      database.scan_records({.first_site = site, .last_site = site, .kind = kind, .period = period},
-                            add_record);
+      dates.scan_records(site, kind, period, add_record);
     }
   }
   std::ranges::sort(log, {}, &Record::key);
@@ -102,8 +101,8 @@ void read_sites(const DeploymentHistory& history, TimeRange range, RecordedPerio
       continue;
     }
     const std::vector<Record> log =
-        read_site_log(database, index, {range.from_ms - kCommandHistoryMs, range.to_ms + kMaxStatusPeriodMs},
-                      range.from_ms);
+        read_site_log(history.get_dates(), index,
+                      {range.from_ms - kCommandHistoryMs, range.to_ms + kMaxStatusPeriodMs}, range.from_ms);
     for (const Record& record : log) {
       if (record.kind == RecordKind::kMode) {
         recorded.modes.push_back({record.time_ms, OperatingMode{record.detail}});

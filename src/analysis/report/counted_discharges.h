@@ -14,6 +14,7 @@ struct Discharge {
   int64_t volume_ml = 0;
   bool is_watched = false;  // The logger read the meter throughout.
   int64_t skipped_ms = 0;   // See Spill.
+  bool is_undated = false;  // The water spilled at some time in an outage that is longer than a restart.
 };
 
 // `spill` is one spill's discharges in the order of time. Its meter shows water late by up to `max_pause_ms`.

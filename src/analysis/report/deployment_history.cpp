@@ -16,10 +16,12 @@ namespace {
 constexpr double kMaxRealHeartbeatAgeMs = 10'000;
 
 // INT64_MAX without any record. Only a period without a start is worth a search of every boot.
-int64_t find_first_record_ms(const HistorianReader& reader, size_t site_count, bool reads_all_boots) {
+int64_t find_first_record_ms(const HistorianReader& reader, const RecordDates& dates, size_t site_count,
+                             bool reads_all_boots) {
   int64_t first_ms = INT64_MAX;
   const auto add_record = [&](const StoredRecord& stored) {
-    first_ms = std::min(first_ms, stored.record.time_ms);
+    first_ms = std::min(
+        first_ms, stored.record.time_ms - dates.find_measured_lead_ms(stored.site, stored.record.key.epoch));
   };
   if (reads_all_boots) {
     reader.scan_records_of_kind(RecordKind::kBoot, add_record);
@@ -45,21 +47,24 @@ DeploymentHistory::DeploymentHistory(const StoreLocation& location, const Calend
     : reader_(location) {
   reader_.begin_snapshot();
   catalogue_ = reader_.read_catalogue();
-  const int64_t first_ms = find_first_record_ms(reader_, catalogue_.size(), period.from_ms == INT64_MIN);
+  const int64_t heartbeat_ms = reader_.read_completeness().heartbeat_ms;
+  // This machine's clock may be behind the historian's.
+  now_ms_ = std::max(calendar.read_wall_ms(), heartbeat_ms);
+  dates_ = std::make_unique<RecordDates>(reader_.get_database(), catalogue_.size(), now_ms_);
+  const int64_t first_ms =
+      find_first_record_ms(reader_, *dates_, catalogue_.size(), period.from_ms == INT64_MIN);
   if (first_ms == INT64_MAX) {
     throw InputError(fmt::format("{}: the historian has no records yet",
                                  reader_.get_database().get_connection().get_name()));
   }
-  first_ms_ = first_ms - first_ms % kIdleReadingPeriodMs;
-  const int64_t heartbeat_ms = reader_.read_completeness().heartbeat_ms;
-  // This machine's clock may be behind the historian's.
-  now_ms_ = std::max({first_ms + 1, calendar.read_wall_ms(), heartbeat_ms});
+  first_ms_ = std::max<int64_t>(0, first_ms - first_ms % kIdleReadingPeriodMs);
+  now_ms_ = std::max(now_ms_, first_ms + 1);
   is_historian_running_ =
       now_ms_ - heartbeat_ms <= kReportingDelayMs ||
       static_cast<double>(now_ms_ - heartbeat_ms) <= kMaxRealHeartbeatAgeMs * calendar.clock_speed;
   period_ = {period.from_ms == INT64_MIN ? first_ms_ : period.from_ms, std::min(period.to_ms, now_ms_)};
   record_period_ = {period.from_ms, period.to_ms < now_ms_ ? period.to_ms : INT64_MAX};
-  rain_reader_ = std::make_unique<RainReader>(reader_.get_database(), period_);
+  rain_reader_ = std::make_unique<RainReader>(*dates_, period_);
   if (period_.from_ms >= now_ms_ || period_.to_ms <= first_ms_) {
     const auto get_time = [&](int64_t time_ms) {
       return fmt::gmtime(calendar.start_unix_s + time_ms / 1000);
@@ -73,18 +78,21 @@ DeploymentHistory::DeploymentHistory(const StoreLocation& location, const Calend
 std::vector<OutfallSpills> DeploymentHistory::read_spills() const {
   const std::vector<SiteStatus> statuses = reader_.read_statuses();
   const std::vector<std::vector<MeterLedger>> ledgers = reader_.read_ledgers();
-  const std::vector<ClockStep> clock_steps = read_clock_steps(reader_.get_database());
-  const SpillSource source{reader_, statuses, clock_steps, first_ms_, now_ms_};
+  const SpillSource source{*dates_, statuses, first_ms_, now_ms_};
   std::vector<OutfallSpills> outfalls;
   for (const SpillTotal& total :
        list_spill_totals(catalogue_, ledgers, statuses, now_ms_, read_latest_boots(reader_, ledgers))) {
     if (total.is_river) {
       const TotaliserId first = total.totalisers.front();
-      const int64_t age_ms = now_ms_ - ledgers[total.newest.site][total.newest.index].state.time_ms;
+      const int64_t age_ms = now_ms_ + statuses[total.newest.site].clock_lead_ms -
+                             ledgers[total.newest.site][total.newest.index].state.time_ms;
       const bool is_current = (is_historian_running_ && total.is_current()) || total.has_ended ||
                               (total.has_reading && age_ms <= kReportingDelayMs);
       outfalls.push_back(read_outfall_spills(source, catalogue_[first.site].totalisers[first.index].node,
                                              total, is_current, record_period_));
+      if (total.has_ended) {
+        outfalls.back().unconfirmed_from_ms.reset();
+      }
     }
   }
   classify_weather(outfalls);

@@ -26,6 +26,8 @@ class DeploymentHistory {
   const Catalogue& get_catalogue() const { return catalogue_; }
   const HistorianReader& get_reader() const { return reader_; }
 
+  RecordDates& get_dates() const { return *dates_; }
+
   std::vector<GaugeRain> read_rain(TimeRange period) const { return rain_reader_->read_rain(period); }
   // Of each river outfall, by name. They are clipped to the period, and their times count from its start.
   std::vector<OutfallSpills> read_spills() const;
@@ -40,6 +42,7 @@ class DeploymentHistory {
   bool is_historian_running_ = false;
   TimeRange period_;
   TimeRange record_period_;
+  std::unique_ptr<RecordDates> dates_;
   std::unique_ptr<RainReader> rain_reader_;
 };
 

@@ -111,6 +111,7 @@ std::vector<std::filesystem::path> write_deployment_report(const std::filesystem
   const int64_t duration_ms = period.to_ms - period.from_ms;
   const int64_t start_unix_s = spill_return.start_unix_s + period.from_ms / 1000;
   PageJson data = describe_spills(spill_return.outfalls);
+  data.erase("min_counted_flow_lps");
   data["start_unix_s"] = start_unix_s;
   data["duration_s"] = duration_ms / 1000;
   data["rain"] = spill_return.describe_rain();

@@ -21,8 +21,10 @@ void shift_times(OutfallSpills& outfall, int64_t offset_ms) {
   };
   std::ranges::for_each(outfall.spills, shift_row);
   std::ranges::for_each(outfall.unknown_intervals, shift_row);
-  if (outfall.unknown_from_ms) {
-    *outfall.unknown_from_ms += offset_ms;
+  for (std::optional<int64_t>* from_ms : {&outfall.unknown_from_ms, &outfall.unconfirmed_from_ms}) {
+    if (*from_ms) {
+      **from_ms += offset_ms;
+    }
   }
   for (int64_t* time_ms :
        {&outfall.provisional_from_ms, &outfall.dated_period.from_ms, &outfall.dated_period.to_ms}) {
@@ -30,30 +32,42 @@ void shift_times(OutfallSpills& outfall, int64_t offset_ms) {
   }
 }
 
-// The site's readings of `total`, and its shutdowns. It takes all between the first and the last in
-// `context`, so a boot with a wrong clock stays in its period.
-void read_site_records(Database& database, const SpillTotal& total, SiteIndex site, TimeRange context,
-                       std::vector<StoredRecord>& records) {
-  RecordFilter filter{.first_site = site, .last_site = site, .period = context};
-  if (context != TimeRange{}) {
-    KeyRange keys{kMaxRecordKey, {}};
-    database.scan_records(filter, [&](const StoredRecord& stored) {
-      keys = {std::min(keys.first, stored.record.key), stored.record.key};
-    });
-    if (keys.first > keys.last) {
-      return;
-    }
-    filter.keys = {context.from_ms == INT64_MIN ? RecordKey{} : keys.first,
-                   context.to_ms == INT64_MAX ? kMaxRecordKey : keys.last};
-    filter.period = {};
-  }
-  database.scan_records(filter, [&](const StoredRecord& stored) {
+struct DatedRecord {
+  StoredRecord stored;
+  int64_t lead_ms = 0;
+};
+
+// The site's readings of `total` in `context`, and its shutdowns.
+void read_site_records(RecordDates& dates, const SpillTotal& total, SiteIndex site, TimeRange context,
+                       std::vector<DatedRecord>& records) {
+  dates.scan_records(site, std::nullopt, context, [&](const StoredRecord& stored, int64_t lead_ms) {
     if (stored.record.kind == RecordKind::kShutdown ||
         (stored.record.kind == RecordKind::kOverflow &&
          std::ranges::count(total.totalisers, TotaliserId{site, stored.record.asset}) > 0)) {
-      records.push_back(stored);
+      records.push_back({stored, lead_ms});
     }
   });
+}
+
+// A boot whose wrong clock nothing has measured lies anywhere between its neighbours. If an end of `period`
+// does too, no reading says on which side its spills are.
+void mark_undated_boots(std::span<const BootDates> boots, TimeRange period, int64_t now_ms,
+                        OutfallSpills& outfall) {
+  const auto is_estimated = [](const BootDates& boot) {
+    return !boot.is_lead_known && std::abs(boot.lead_ms) >= kMinClockStepMs;
+  };
+  for (auto first = boots.begin(); (first = std::find_if(first, boots.end(), is_estimated)) != boots.end();) {
+    const auto end = std::find_if_not(first, boots.end(), is_estimated);
+    const TimeRange range{first == boots.begin() ? first->get_start_ms() : std::prev(first)->get_end_ms(),
+                          end == boots.end() ? now_ms : end->get_start_ms()};
+    const bool has_spill = std::ranges::any_of(outfall.spills, [&](const Spill& spill) {
+      return spill.end_ms > range.from_ms && spill.start_ms < range.to_ms;
+    });
+    if (has_spill && (range.contains(period.from_ms) || range.contains(period.to_ms))) {
+      insert_interval({range.from_ms, range.to_ms}, outfall.unknown_intervals);
+    }
+    first = end;
+  }
 }
 
 // The times of the first and the last reading, and of the first and the last change of the count.
@@ -62,17 +76,17 @@ struct ReadingExtent {
   TimeRange steps{INT64_MAX, INT64_MIN};
 };
 
-ReadingExtent find_reading_extent(std::span<const StoredRecord> records) {
+ReadingExtent find_reading_extent(std::span<const DatedRecord> records) {
   const auto extend = [](TimeRange& range, int64_t time_ms) {
     range = {std::min(range.from_ms, time_ms), std::max(range.to_ms, time_ms)};
   };
   ReadingExtent extent;
   std::optional<int64_t> previous_ml;
-  for (const StoredRecord& stored : records) {
+  for (const auto& [stored, lead_ms] : records) {
     if (const Record& record = stored.record; record.kind == RecordKind::kOverflow) {
-      extend(extent.readings, record.time_ms);
+      extend(extent.readings, record.time_ms - lead_ms);
       if (std::exchange(previous_ml, record.amount).value_or(record.amount) != record.amount) {
-        extend(extent.steps, record.time_ms);
+        extend(extent.steps, record.time_ms - lead_ms);
       }
     }
   }
@@ -109,9 +123,9 @@ OutfallSpills read_outfall_spills(const SpillSource& source, const std::string& 
     const bool is_right_open = period.to_ms >= source.now_ms - right_margin_ms;
     const TimeRange context{is_left_open ? INT64_MIN : period.from_ms - left_margin_ms,
                             is_right_open ? INT64_MAX : period.to_ms + right_margin_ms};
-    std::vector<StoredRecord> records;
+    std::vector<DatedRecord> records;
     for (const SiteIndex site : sites) {
-      read_site_records(source.reader.get_database(), total, site, context, records);
+      read_site_records(source.dates, total, site, context, records);
     }
     // SpillFinder counts from a multiple of the readings' periods.
     const int64_t start_ms = !is_left_open                 ? context.from_ms
@@ -120,16 +134,17 @@ OutfallSpills read_outfall_spills(const SpillSource& source, const std::string& 
     const int64_t origin_ms =
         start_ms - (start_ms % kIdleReadingPeriodMs + kIdleReadingPeriodMs) % kIdleReadingPeriodMs;
     SpillFinder finder(name, source.now_ms - origin_ms);
-    for (StoredRecord stored : records) {
+    for (auto [stored, lead_ms] : records) {
       if (stored.record.kind == RecordKind::kShutdown) {
         finder.add_shutdown(stored);
       } else {
         stored.record.time_ms -= origin_ms;
+        finder.set_clock_lead(stored.site, stored.record.key.epoch, lead_ms);
         finder.add_reading(stored, stored.record.key > source.statuses[stored.site].replicated_key);
       }
     }
-    for (const ClockStep& step : source.clock_steps) {
-      if (sites.contains(step.site)) {
+    for (const ClockStep& step : source.dates.get_clock_steps()) {
+      if (sites.contains(step.site) && step.previous_epoch != kHistorianClock) {
         finder.add_clock_step(step);
       }
     }
@@ -146,6 +161,9 @@ OutfallSpills read_outfall_spills(const SpillSource& source, const std::string& 
         is_right_open || (has_reading_after(outfall.spills, readings.to_ms, period.to_ms) &&
                           (!total.has_unknown_volume || steps.to_ms > period.to_ms));
     if (is_left_complete && is_right_complete) {
+      for (const SiteIndex site : sites) {
+        mark_undated_boots(source.dates.read_boots(site), period, source.now_ms, outfall);
+      }
       return outfall;
     }
     left_margin_ms *= is_left_complete ? 1 : 4;
@@ -166,10 +184,9 @@ void clip_spills(OutfallSpills& outfall, TimeRange period, int64_t origin_ms) {
   };
   clip_rows(outfall.spills, outfall.dated_period);
   clip_rows(outfall.unknown_intervals, period);
-  if (outfall.unknown_from_ms) {
-    outfall.unknown_from_ms = *outfall.unknown_from_ms < period.to_ms
-                                  ? std::optional(period.clamp_ms(*outfall.unknown_from_ms))
-                                  : std::nullopt;
+  for (std::optional<int64_t>* from_ms : {&outfall.unknown_from_ms, &outfall.unconfirmed_from_ms}) {
+    *from_ms =
+        *from_ms && **from_ms < period.to_ms ? std::optional(period.clamp_ms(**from_ms)) : std::nullopt;
   }
   shift_times(outfall, -origin_ms);
 }

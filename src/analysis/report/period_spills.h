@@ -4,6 +4,7 @@
 
 #include <span>
 
+#include "analysis/report/record_dates.h"
 #include "analysis/report/spills.h"
 #include "services/historian/meters/spill_totals.h"
 
@@ -11,9 +12,8 @@ namespace stormmesh {
 
 // What does not depend on the outfall.
 struct SpillSource {
-  const HistorianReader& reader;
+  RecordDates& dates;
   std::span<const SiteStatus> statuses;
-  std::span<const ClockStep> clock_steps;
   int64_t first_ms = 0;  // No record is earlier, but for a wrong clock.
   int64_t now_ms = 0;
 };

@@ -1,6 +1,7 @@
 #include "analysis/report/recorded_rain.h"
 
 #include <algorithm>
+#include <map>
 
 #include "core/protocol/rain_log.h"
 
@@ -63,15 +64,37 @@ RainTotal GaugeRain::sum_rain(TimeRange period) const {
   return total;
 }
 
+std::vector<StoredRecord> RainReader::read_records(TimeRange range) {
+  std::map<SiteIndex, std::vector<StoredRecord>> records_by_site;
+  dates_.get_database().scan_records(
+      {.kind = RecordKind::kRain, .period = range},
+      [&](const StoredRecord& stored) { records_by_site[stored.site].push_back(stored); });
+  // A wrong clock may have put all of a gauge's records outside `range`.
+  for (const ClockStep& step : dates_.get_clock_steps()) {
+    if (step.step_ms != 0) {
+      records_by_site.try_emplace(step.site);
+    }
+  }
+  std::vector<StoredRecord> records;
+  for (const auto& [site, site_records] : records_by_site) {
+    if (std::ranges::all_of(dates_.read_boots(site),
+                            [](const BootDates& boot) { return boot.lead_ms == 0; })) {
+      records.insert(records.end(), site_records.begin(), site_records.end());
+    } else {
+      dates_.scan_records(site, RecordKind::kRain, range, [&](const StoredRecord& stored, int64_t lead_ms) {
+        records.emplace_back(stored).record.time_ms -= lead_ms;
+      });
+    }
+  }
+  return records;
+}
+
 void RainReader::scan_records(TimeRange range, const RecordVisitor& visit) {
   if (range.from_ms < cached_range_.from_ms || range.to_ms > cached_range_.to_ms) {
     const TimeRange searched{std::min(range.from_ms, usual_period_.from_ms - kSearchMarginMs),
                              std::max(range.to_ms, usual_period_.to_ms + kSearchMarginMs)};
-    std::vector<StoredRecord> records;
-    database_.scan_records({.kind = RecordKind::kRain, .period = searched},
-                           [&](const StoredRecord& stored) { records.push_back(stored); });
+    cached_records_ = read_records(searched);
     cached_range_ = searched;
-    cached_records_ = std::move(records);
   }
   for (const StoredRecord& stored : cached_records_) {
     if (range.contains(stored.record.time_ms)) {
@@ -93,8 +116,8 @@ std::vector<GaugeRain> RainReader::read_rain(TimeRange period) {
     }
     append_intervals(previous, stored.record, context.from_ms, gauges.back().intervals);
     if (GaugeInterval& interval = gauges.back().intervals.back();
-        !interval.is_complete && previous && previous->key.epoch == stored.record.key.epoch &&
-        last_reading_ms < interval.end_ms - 2 * kTipPeriodMs) {
+        previous && previous->key.epoch == stored.record.key.epoch &&
+        is_rain_counted_late(stored.record, last_reading_ms)) {
       interval.outage = {last_reading_ms, interval.end_ms};
     }
     if (RainCoverage{stored.record.detail} != RainCoverage::kNoReading) {

@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "services/historian/store/database.h"
+#include "analysis/report/record_dates.h"
 
 namespace stormmesh {
 
@@ -39,16 +39,18 @@ struct GaugeRain {
 class RainReader {
  public:
   // Each search covers `usual_period` too.
-  RainReader(Database& database, TimeRange usual_period) : database_(database), usual_period_(usual_period) {}
+  RainReader(RecordDates& dates, TimeRange usual_period) : dates_(dates), usual_period_(usual_period) {}
 
   // By site, for each gauge with a record in or near `period`, whose ends must be finite. The intervals cover
   // it exactly.
   std::vector<GaugeRain> read_rain(TimeRange period);
 
  private:
+  // Both give the records their true dates.
+  std::vector<StoredRecord> read_records(TimeRange range);
   void scan_records(TimeRange range, const RecordVisitor& visit);
 
-  Database& database_;
+  RecordDates& dates_;
   TimeRange usual_period_;
   TimeRange cached_range_{0, 0};
   std::vector<StoredRecord> cached_records_;

@@ -18,7 +18,7 @@ PageJson describe_logged_spills(const OutfallSpills& outfall) {
           {"volume_ml", summary.volume_ml},
           {"suspect_ml", summary.suspect_ml},
           {"has_every_volume", summary.has_every_volume},
-          {"spill_count", outfall.spills.size()},
+          {"spill_count", summary.spill_count},
           {"duration_s", summary.duration_ms / 1000},
           {"count_12_24", summary.count_12_24},
           {"dry_weather_count", is_weather_unknown ? PageJson() : PageJson(summary.dry_weather_count)},

@@ -74,14 +74,14 @@ std::string SpillReturn::format_outfalls_csv() const {
     const std::string counts =
         is_unknown
             ? ",,,,"
-            : fmt::format("{},{},{},{},{}", outfall.spills.size(), summary.duration_ms / 1000,
+            : fmt::format("{},{},{},{},{}", summary.spill_count, summary.duration_ms / 1000,
                           summary.count_12_24, summary.dry_weather_count, summary.unknown_weather_count);
     text += fmt::format("{},{},{},{},{},{},{},{},{}\n", escape_csv_field(outfall.name),
                         format_utc_interval(start_unix_s, period.from_ms, period.to_ms), counts,
                         is_unknown || !summary.has_every_volume ? "" : format_spill_volume(summary.volume_ml),
                         format_spill_volume(summary.suspect_ml),
                         format_coverage_percent(outfall.coverage_fraction), summary.is_complete,
-                        summary.is_provisional, rain);
+                        summary.is_provisional || outfall.unconfirmed_from_ms, rain);
   }
   return text;
 }

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "analysis/report/spills.h"
+#include "core/protocol/meter_config.h"
 
 namespace stormmesh {
 
@@ -11,6 +12,8 @@ struct SpillSummary {
   int64_t volume_ml = 0;
   int64_t suspect_ml = 0;
   int64_t duration_ms = 0;
+  int spill_count =
+      0;  // Two rows with only unknown time between them may be one discharge, and count as one.
   int count_12_24 = 0;
   int dry_weather_count = 0;
   int unknown_weather_count = 0;
@@ -18,6 +21,16 @@ struct SpillSummary {
   bool is_complete = true;  // No interval is unknown.
   bool is_provisional = false;
 };
+
+// Whether one unknown interval covers the time between two spills, but for the time that a site takes to
+// notice a fault.
+inline bool is_gap_unknown(const OutfallSpills& outfall, int64_t start_ms, int64_t end_ms) {
+  constexpr int64_t kPauseMs = 3 * kDefaultMeterRefresh.count();
+  return std::ranges::any_of(outfall.unknown_intervals, [&](const UnknownInterval& interval) {
+    return interval.start_ms <= std::min(start_ms + kPauseMs, end_ms) &&
+           interval.end_ms >= std::max(end_ms - kPauseMs, start_ms);
+  });
+}
 
 inline SpillSummary summarise_spills(const OutfallSpills& outfall) {
   SpillSummary summary{.is_complete = !outfall.unknown_from_ms && outfall.unknown_intervals.empty()};
@@ -29,8 +42,11 @@ inline SpillSummary summarise_spills(const OutfallSpills& outfall) {
     summary.volume_ml += spill.volume_ml;
     summary.duration_ms += spill.get_duration_ms();
     summary.count_12_24 += spill.count_12_24;
-    summary.dry_weather_count += spill.is_dry_weather.value_or(false) ? 1 : 0;
-    summary.unknown_weather_count += spill.is_dry_weather ? 0 : 1;
+    if (&spill == outfall.spills.data() || !is_gap_unknown(outfall, (&spill - 1)->end_ms, spill.start_ms)) {
+      ++summary.spill_count;
+      summary.dry_weather_count += spill.is_dry_weather.value_or(false) ? 1 : 0;
+      summary.unknown_weather_count += spill.is_dry_weather ? 0 : 1;
+    }
     summary.has_every_volume &= spill.has_volume;
     summary.is_provisional |= spill.end_ms >= outfall.provisional_from_ms;
   }

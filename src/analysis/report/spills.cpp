@@ -21,6 +21,9 @@ namespace {
 static_assert(kFlowPeriodMs == kSpillReadingPeriodMs);
 // A reading may be this late, as when a controller misses a sample, and still count as on time.
 constexpr int64_t kReadingSlackMs = 2 * kSamplePeriod.count();
+// Between the last reading of a spill and the first after a restart: one period, a confirmation on each side,
+// and a minute for the boot.
+constexpr int64_t kRestartGapMs = kSpillReadingPeriodMs + 2 * kMeterConfirmation.count() + 60'000;
 
 SpillPhase get_phase(const Record& reading) { return SpillPhase{reading.detail}; }
 
@@ -66,17 +69,36 @@ struct DatedReading {
   int64_t order_ms;  // The same, but it never falls within a site's log.
 };
 
-std::vector<DatedReading> merge_site_logs(std::span<const StoredRecord> readings, int64_t max_time_ms) {
+std::vector<BootDates> date_boots(std::span<const StoredRecord> log, const BootClockLeads& leads_ms,
+                                  int64_t max_time_ms) {
+  std::vector<BootDates> boots;
+  for (const auto& [site, record, volume_ml] : log) {
+    if (boots.empty() || boots.back().epoch != record.key.epoch) {
+      const auto lead = leads_ms.find({site, record.key.epoch});
+      boots.push_back({.epoch = record.key.epoch,
+                       .first_ms = record.time_ms,
+                       .lead_ms = lead != leads_ms.end() ? lead->second : 0,
+                       .is_lead_known = lead != leads_ms.end()});
+    }
+    boots.back().last_ms = record.time_ms;
+  }
+  estimate_unknown_leads(boots, max_time_ms);
+  return boots;
+}
+
+std::vector<DatedReading> merge_site_logs(std::span<const StoredRecord> readings,
+                                          const BootClockLeads& leads_ms, int64_t max_time_ms) {
   std::vector<DatedReading> merged;
   while (!readings.empty()) {
     const std::span log(readings.begin(),
                         std::ranges::upper_bound(readings, readings.front().site, {}, &StoredRecord::site));
-    const std::vector<int64_t> corrections_ms = compute_time_corrections(log, max_time_ms);
+    const std::vector<BootDates> boots = date_boots(log, leads_ms, max_time_ms);
     int64_t order_ms = INT64_MIN;
-    for (size_t index = 0; index < log.size(); ++index) {
-      const int64_t time_ms = log[index].record.time_ms + corrections_ms[index];
+    for (auto boot = boots.begin(); const StoredRecord& stored : log) {
+      boot += boot->epoch != stored.record.key.epoch ? 1 : 0;
+      const int64_t time_ms = stored.record.time_ms - boot->lead_ms;
       order_ms = std::max(order_ms, time_ms);
-      merged.push_back({&log[index], time_ms, order_ms});
+      merged.push_back({&stored, time_ms, order_ms});
     }
     readings = readings.subspan(log.size());
   }
@@ -126,17 +148,6 @@ std::vector<UnknownInterval> remove_shared_readings(std::vector<DatedReading>& r
   return intervals;
 }
 
-// Merges `added` with those of the sorted `intervals` that it touches.
-void insert_interval(UnknownInterval added, std::vector<UnknownInterval>& intervals) {
-  const auto first = std::ranges::lower_bound(intervals, added.start_ms, {}, &UnknownInterval::end_ms);
-  auto last = first;
-  for (; last != intervals.end() && last->start_ms <= added.end_ms; ++last) {
-    added = {std::min(added.start_ms, last->start_ms), std::max(added.end_ms, last->end_ms),
-             added.suspect_ml + last->suspect_ml};
-  }
-  intervals.insert(intervals.erase(first, last), added);
-}
-
 // Adds each suspect volume of `period` to the first of `intervals` that does not end before its reading.
 void add_suspect_volumes(std::span<const DatedReading> readings, TimeRange period,
                          std::span<UnknownInterval> intervals) {
@@ -155,18 +166,19 @@ void add_suspect_volumes(std::span<const DatedReading> readings, TimeRange perio
 class SpillBuilder {
  public:
   SpillBuilder(OutfallSpills& outfall, int64_t first_ms, int64_t max_pause_ms,
-               const BootClockSteps& clock_steps_ms, TimeRange period)
+               const BootClockSteps& clock_steps_ms, TimeRange period, bool is_deployment)
       : outfall_(outfall),
         period_(period),
         monitored_period_{std::max<int64_t>(period.from_ms, 0), period.to_ms},
         clock_steps_ms_(clock_steps_ms),
         max_pause_ms_(max_pause_ms),
+        is_deployment_(is_deployment),
         previous_ms_(std::min<int64_t>(0, first_ms)) {}
 
   int64_t get_time_ms() const { return previous_ms_; }
   int64_t get_monitored_ms() const { return monitored_ms_; }
-  // The outages that cross an end of the period. Each has its volume if it ends in the period.
-  std::span<const UnknownInterval> get_split_outages() const { return split_outages_; }
+  // Those that leave a figure unknown. One that crosses an end of the period, and ends in it, has its volume.
+  std::span<const UnknownInterval> get_outages() const { return outages_; }
 
   void add_reading(const StoredRecord& stored, int64_t time_ms, int64_t end_ms) {
     const Record& reading = stored.record;
@@ -177,7 +189,7 @@ class SpillBuilder {
     const bool is_exact = !is_lower_bound(stored.volume_ml);
     const int64_t volume_ml = get_booked_volume_ml(stored.volume_ml);
     const bool is_watched = is_monitored(previous_, stored) && is_exact;
-    // A logger sees a start or a stop within one sample. Without that evidence, the whole interval counts.
+    // A logger sees a start or a stop within one sample. Without that evidence, a row has the whole interval.
     const bool is_start = get_phase(reading) == SpillPhase::kStart && is_monitored(previous_, stored) &&
                           (is_exact || volume_ml > 0);
     const bool is_stop = get_phase(reading) == SpillPhase::kStop && is_watched;
@@ -191,8 +203,20 @@ class SpillBuilder {
     if (!is_exact) {
       add_unknown_step(reading, time_ms);
     }
+    const int64_t skipped_ms = sum_skipped_ms(stored, time_ms - start_ms);
+    const int64_t silence_ms =
+        !is_deployment_ || is_monitored(previous_, stored) ? 0 : time_ms - start_ms - skipped_ms;
+    const bool is_undated = volume_ml > 0 && silence_ms > kRestartGapMs + max_pause_ms_;
+    // Without its site's power, a PLC counts nothing. Within a boot, the site knows whether it has stopped.
+    const bool may_lack_power = silence_ms > kMaxMeterSilenceMs && previous_.record.key.epoch != 0 &&
+                                !is_same_boot(previous_, stored) &&
+                                has_flag(reading, ReadingFlag::kFollowsOutage);
+    if (is_undated || may_lack_power) {
+      outages_.push_back({start_ms, time_ms});
+    }
     if (volume_ml > 0) {
-      add_discharge({start_ms, time_ms, volume_ml, is_watched, sum_skipped_ms(stored, time_ms - start_ms)});
+      add_discharge({start_ms, time_ms, volume_ml, is_watched,
+                     is_undated ? time_ms - start_ms - kSamplePeriod.count() : skipped_ms, is_undated});
     }
     if (is_stop && is_open_) {
       outfall_.spills.back().end_ms = std::max(outfall_.spills.back().start_ms, stop_ms);
@@ -228,8 +252,19 @@ class SpillBuilder {
 
   // Call after the last reading.
   void count_last_spill() {
-    for (const Discharge& discharge : select_counted_discharges(discharges_, max_pause_ms_)) {
-      count_discharge(discharge.start_ms, discharge.end_ms, !is_split_outage(discharge));
+    // The trickles of a simulated plant do not count.
+    for (const Discharge& discharge :
+         is_deployment_ ? discharges_ : select_counted_discharges(discharges_, max_pause_ms_)) {
+      const int64_t counted_until_ms = counter_.get_counted_until_ms();
+      if (!discharge.is_undated) {
+        counter_ = SpillCounter(counted_until_ms + discharge.skipped_ms);
+      }
+      // Undated water adds to the count only if none of it can lie in a block that has counted. It is taken
+      // to spill last, which leaves the least for later spills to add.
+      if (!discharge.is_undated || discharge.start_ms >= counted_until_ms) {
+        count_discharge(discharge.start_ms + discharge.skipped_ms, discharge.end_ms,
+                        !is_split_outage(discharge));
+      }
     }
     for (const Discharge& discharge : discharges_) {
       if (is_split_outage(discharge)) {
@@ -278,7 +313,7 @@ class SpillBuilder {
     TimeRange& dated = outfall_.dated_period;
     dated.from_ms = start_ms < period_.from_ms ? end_ms : dated.from_ms;
     dated.to_ms = end_ms > period_.to_ms ? start_ms : dated.to_ms;
-    split_outages_.push_back({start_ms, end_ms, end_ms <= period_.to_ms ? discharge.volume_ml : 0});
+    outages_.push_back({start_ms, end_ms, end_ms <= period_.to_ms ? discharge.volume_ml : 0});
   }
 
   // A block of the 12/24 rule counts in the period of its first discharge, if that `is_dated`.
@@ -312,7 +347,7 @@ class SpillBuilder {
   }
 
   // By how much the clock was set forward since the previous reading. It leaves out the part that
-  // compute_time_corrections has taken off `interval_ms` already.
+  // the leads of the two boots have taken off `interval_ms` already.
   int64_t sum_skipped_ms(const StoredRecord& stored, int64_t interval_ms) const {
     int64_t sum_ms = 0;
     for (auto step = clock_steps_ms_.lower_bound({previous_.site, previous_.record.key.epoch});
@@ -322,7 +357,9 @@ class SpillBuilder {
       sum_ms += step->second;
     }
     const int64_t corrected_ms = stored.record.time_ms - previous_.record.time_ms - interval_ms;
-    return sum_ms > 0 ? std::clamp<int64_t>(sum_ms - corrected_ms, 0, interval_ms) : 0;
+    return sum_ms > 0 && sum_ms - corrected_ms >= kMinClockStepMs
+               ? std::min(sum_ms - corrected_ms, interval_ms)
+               : 0;
   }
 
   // The level over the crest gives a spill its times and its count, but no volume.
@@ -407,9 +444,10 @@ class SpillBuilder {
   TimeRange monitored_period_;
   const BootClockSteps& clock_steps_ms_;
   int64_t max_pause_ms_;
+  bool is_deployment_;
   SpillCounter counter_;
   std::vector<Discharge> discharges_;  // Of the last spill.
-  std::vector<UnknownInterval> split_outages_;
+  std::vector<UnknownInterval> outages_;
   StoredRecord previous_{0, make_overflow_record(0, 0, SpillPhase::kIdle, 0)};  // Epochs start at 1.
   int64_t previous_ms_;
   int64_t read_ms_ = previous_ms_;  // The same, but a stop vouches only for the sample before it.
@@ -420,6 +458,16 @@ class SpillBuilder {
 };
 
 }  // namespace
+
+void insert_interval(UnknownInterval added, std::vector<UnknownInterval>& intervals) {
+  const auto first = std::ranges::lower_bound(intervals, added.start_ms, {}, &UnknownInterval::end_ms);
+  auto last = first;
+  for (; last != intervals.end() && last->start_ms <= added.end_ms; ++last) {
+    added = {std::min(added.start_ms, last->start_ms), std::max(added.end_ms, last->end_ms),
+             added.suspect_ml + last->suspect_ml};
+  }
+  intervals.insert(intervals.erase(first, last), added);
+}
 
 std::string format_spill_volume(int64_t volume_ml) { return fmt::format("{:.6f}", volume_ml / 1e6); }
 
@@ -460,7 +508,7 @@ OutfallSpills SpillFinder::finish(const std::optional<RainRecord>& rain) const {
       readings_, [](const StoredRecord& stored) { return get_phase(stored.record) == SpillPhase::kFinal; });
   // Final readings are taken after the storm, while the water stands still.
   OutfallSpills outfall =
-      build_spills(has_final_reading ? kMaxRecordTimeMs : duration_ms_ + kReadingSlackMs, true, {});
+      build_spills(has_final_reading ? kMaxRecordTimeMs : duration_ms_ + kReadingSlackMs, false, {});
   for (Spill& spill : outfall.spills) {
     if (rain) {
       spill.is_dry_weather =
@@ -474,23 +522,24 @@ OutfallSpills SpillFinder::finish(const std::optional<RainRecord>& rain) const {
 }
 
 OutfallSpills SpillFinder::finish_deployment(bool is_current, TimeRange period) const {
-  OutfallSpills outfall = build_spills(duration_ms_ + kReadingSlackMs, false, period);
+  OutfallSpills outfall = build_spills(duration_ms_ + kReadingSlackMs, true, period);
   if (is_current) {
-    outfall.unknown_from_ms.reset();
+    outfall.unconfirmed_from_ms = std::exchange(outfall.unknown_from_ms, std::nullopt);
   }
   return outfall;
 }
 
-OutfallSpills SpillFinder::build_spills(int64_t max_time_ms, bool counts_from_start, TimeRange period) const {
+OutfallSpills SpillFinder::build_spills(int64_t max_time_ms, bool is_deployment, TimeRange period) const {
   OutfallSpills outfall{.name = name_, .dated_period = period};
-  const std::vector<DatedReading> all_readings = merge_site_logs(readings_, max_time_ms);
+  const std::vector<DatedReading> all_readings = merge_site_logs(readings_, clock_leads_ms_, max_time_ms);
   std::vector<DatedReading> readings = all_readings;
   const std::vector<UnknownInterval> shared_intervals = remove_shared_readings(readings);
   const int64_t first_ms = readings.empty() ? 0 : readings.front().time_ms;
-  if (!counts_from_start && first_ms > kMaxMeterSilenceMs) {
+  if (is_deployment && first_ms > kMaxMeterSilenceMs) {
     outfall.unknown_intervals.push_back({0, std::min(first_ms, duration_ms_)});
   }
-  SpillBuilder builder(outfall, first_ms, estimate_max_pause_ms(readings_), clock_steps_ms_, period);
+  SpillBuilder builder(outfall, first_ms, estimate_max_pause_ms(readings_), clock_steps_ms_, period,
+                       is_deployment);
   for (int64_t previous_ms = -kMaxRecordTimeMs; const DatedReading& reading : all_readings) {
     // A stop is dated back, to the sample after the end of its spill.
     const int64_t start_ms =
@@ -507,7 +556,7 @@ OutfallSpills SpillFinder::build_spills(int64_t max_time_ms, bool counts_from_st
     insert_interval({std::min(start_ms, duration_ms_), std::min(end_ms, duration_ms_)},
                     outfall.unknown_intervals);
   }
-  for (const UnknownInterval& outage : builder.get_split_outages()) {
+  for (const UnknownInterval& outage : builder.get_outages()) {
     insert_interval(outage, outfall.unknown_intervals);
   }
   add_suspect_volumes(all_readings, period, outfall.unknown_intervals);

@@ -2,6 +2,7 @@
 // its columns.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -27,10 +28,12 @@ struct Spill {
   int count_12_24 = 0;                 // What this spill adds to its outfall's count.
   std::optional<bool> is_dry_weather;  // Empty without a record of rain.
   bool has_volume = true;              // False if only a level shows it.
-  int64_t skipped_ms = 0;         // By which its site's clock was set forward between its start and its end.
+  // The time between its start and its end that no reading dates, or by which its site's clock was set
+  // forward.
+  int64_t skipped_ms = 0;
   std::optional<double> rain_mm;  // In a deployment: the most that a gauge recorded for `is_dry_weather`.
 
-  int64_t get_duration_ms() const { return end_ms - start_ms - skipped_ms; }
+  int64_t get_duration_ms() const { return std::max<int64_t>(0, end_ms - start_ms - skipped_ms); }
 };
 
 // More may have spilled than the meter shows.
@@ -49,6 +52,7 @@ struct OutfallSpills {
   std::vector<UnknownInterval> unknown_intervals;
   int64_t provisional_from_ms =
       INT64_MAX;  // What ends at or after this rests on a record that has no replica.
+  std::optional<int64_t> unconfirmed_from_ms;  // Only statuses say that it has not spilled since then.
   // The period without each outage that crosses an end of it, and in which water has spilled at an unknown
   // time. Nothing outside it counts as a spill of the period.
   TimeRange dated_period;
@@ -56,6 +60,7 @@ struct OutfallSpills {
 
 // By site and epoch.
 using BootClockSteps = std::map<std::pair<SiteIndex, uint32_t>, int64_t>;
+using BootClockLeads = BootClockSteps;
 
 // Turns the readings of one outfall into spills.
 class SpillFinder {
@@ -67,7 +72,11 @@ class SpillFinder {
   void add_reading(const StoredRecord& reading, bool is_provisional = false);
   // Takes a kShutdown record of one of those sites, which says by how much its clock was set.
   void add_shutdown(const StoredRecord& shutdown);
-  // After the shutdowns, whose steps it includes.
+  // By how much the clock of a boot is ahead. The other boots are dated by the order of their readings.
+  void set_clock_lead(SiteIndex site, uint32_t epoch, int64_t lead_ms) {
+    clock_leads_ms_[{site, epoch}] = lead_ms;
+  }
+  // For a step between two boots. After the shutdowns, whose steps it includes.
   void add_clock_step(const ClockStep& step);
   // For a run, in which the meter counts from the start and a final reading ends the record.
   OutfallSpills finish(const std::optional<RainRecord>& rain) const;
@@ -77,14 +86,18 @@ class SpillFinder {
   OutfallSpills finish_deployment(bool is_current, TimeRange period = {}) const;
 
  private:
-  OutfallSpills build_spills(int64_t max_time_ms, bool counts_from_start, TimeRange period) const;
+  OutfallSpills build_spills(int64_t max_time_ms, bool is_deployment, TimeRange period) const;
 
   std::string name_;
   int64_t duration_ms_;
   std::vector<StoredRecord> readings_;
   BootClockSteps clock_steps_ms_;
+  BootClockLeads clock_leads_ms_;
   std::vector<bool> are_provisional_;  // For each of `readings_`.
 };
+
+// Merges `added` with those of the sorted `intervals` that it touches.
+void insert_interval(UnknownInterval added, std::vector<UnknownInterval>& intervals);
 
 // The fields of spills.csv.
 std::string format_spill_volume(int64_t volume_ml);

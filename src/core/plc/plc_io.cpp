@@ -26,6 +26,8 @@ constexpr double kMinPosition = -0.2;
 constexpr double kMaxPosition = 1.2;
 // A sample may always start this late in its period.
 constexpr int64_t kMinStartWindowMs = 1000;
+// A block that a PLC in shadow mode does not serve is tried this often, since each try may be a timeout.
+constexpr int64_t kObservationRetryMs = 300'000;
 // From the end of a slow sample to the start of the next.
 constexpr int64_t kMinIdleMs = 1000;
 
@@ -109,8 +111,7 @@ template <typename Value>
 Value PlcIo::decode_control_registers(size_t offset) {
   std::array<uint16_t, sizeof(Value) / 2> registers{};
   for (uint16_t& value : registers) {
-    value =
-        image_.find_registers(RegisterTable::kHolding, layout_.control_block.value_or(0) + offset++, 1)[0];
+    value = image_.find_registers(RegisterTable::kHolding, layout_.find_block().value_or(0) + offset++, 1)[0];
   }
   return decode_registers<Value>(registers, layout_.order);
 }
@@ -194,7 +195,7 @@ std::optional<PlcFault> PlcIo::read_ranges(bool is_control_block) {
     if (range.is_refused) {
       refusal_ = std::exchange(fault, std::nullopt);
     }
-    if (range.is_control_block && range.address == layout_.control_block) {
+    if (range.is_control_block && range.address == layout_.find_block()) {
       header_received_ms_ = read_clock_ms() + 1;  // Rounded up.
     }
   }
@@ -289,6 +290,7 @@ std::optional<BootState> PlcIo::start_boot(uint32_t last_epoch) {
     return std::nullopt;
   }
   epoch_ = std::exchange(written_epoch_, 0);
+  stop_detector_.add_sample(header_received_ms_, {}, header_.value_or(PlcHeader{}).clock_ms);
   return BootState{epoch_, synced_key, !defect_};
 }
 
@@ -366,6 +368,9 @@ const TimedSample& PlcIo::poll_sample(int64_t wall_ms) {
     read_duration_ms_ = received_ms_ - start_ms;
     read_fault_ = refusal_;
   }
+  sample_.sample.may_follow_stop =
+      stop_detector_.add_sample(time_ms, sample_.sample.has_readings ? std::nullopt : read_fault_,
+                                has_plc_clock_ ? plc_clock_ms_ : std::nullopt);
   return sample_;
 }
 
@@ -379,15 +384,37 @@ std::optional<PlcFault> PlcIo::read_image(int64_t start_ms) {
       return fault;
     }
   }
-  if (const std::optional<PlcFault> fault = read_ranges(false)) {
+  const bool is_observation_due =
+      !layout_.control_block && layout_.observed_block && start_ms >= next_observation_ms_;
+  const bool has_observed_block = is_observation_due && read_observed_block();
+  has_plc_clock_ = layout_.control_block || has_observed_block;
+  std::optional<PlcFault> fault = has_observed_block ? check_plc_clock(start_ms) : std::nullopt;
+  if (fault = fault ? fault : read_ranges(false); fault) {
     return fault;
+  }
+  // A block that has answered before is tried again at once.
+  if (is_observation_due && !std::exchange(has_seen_block_, has_observed_block) && !has_observed_block) {
+    next_observation_ms_ = start_ms + kObservationRetryMs;
   }
   received_ms_ = read_clock_ms() + 1;  // Rounded up.
   return std::nullopt;
 }
 
+// Returns whether the PLC has a control block, whose clock and level switches then count in shadow mode too.
+bool PlcIo::read_observed_block() {
+  const bool is_read = !read_ranges(true);
+  const auto header = decode_control_registers<PlcHeader>(0);
+  const bool is_valid = is_read && !check_header(header);
+  for (size_t index = 0; index < actuators_.size(); ++index) {
+    actuators_[index].level_switch = is_valid && header.version == kControlBlockVersion
+                                         ? decode_level_switch(decode_status(index).flags)
+                                         : LevelSwitch::kNone;
+  }
+  return is_valid;
+}
+
 std::optional<PlcFault> PlcIo::check_plc_clock(int64_t start_ms) {
-  const uint32_t clock_ms = header_.value_or(PlcHeader{}).clock_ms;
+  const uint32_t clock_ms = decode_control_registers<PlcHeader>(0).clock_ms;
   if (plc_clock_ms_ == clock_ms) {
     return start_ms > clock_change_ms_ + kMaxScanPeriodMs ? std::optional(PlcFault{PlcError::kStoppedClock})
                                                           : std::nullopt;

@@ -15,6 +15,7 @@
 #include "core/plc/modbus_client.h"
 #include "core/plc/pump_run_tracker.h"
 #include "core/plc/register_image.h"
+#include "core/plc/stop_detector.h"
 #include "core/plc/version1_adapter.h"
 
 namespace stormmesh {
@@ -72,6 +73,7 @@ class PlcIo {
   uint32_t decode_last_key_epoch(const PlcHeader& header);
   std::optional<PlcFault> read_ranges(bool is_control_block);
   std::optional<PlcFault> read_control_block();
+  bool read_observed_block();
   std::optional<PlcFault> check_plc_clock(int64_t start_ms);
   std::optional<PlcFault> read_image(int64_t start_ms);
   void store_config_mark();
@@ -100,6 +102,8 @@ class PlcIo {
   std::optional<PlcFault> write_fault_;
   std::optional<PlcFault> defect_;
   Version1Adapter version1_;
+  StopDetector stop_detector_;
+  int64_t next_observation_ms_ = kNeverMs;  // Of RegisterLayout::observed_block.
   int64_t header_received_ms_ = 0;
   int64_t read_duration_ms_ = 0;  // Of the last sample with readings.
   int64_t received_ms_ = 0;       // When the last sample had been read.
@@ -108,6 +112,8 @@ class PlcIo {
   RecordKey synced_key_;
   uint32_t written_epoch_ = 0;        // The boot count that the PLC has yet to show.
   uint32_t epoch_ = 0;                // Of this boot.
+  bool has_seen_block_ = false;       // The observed one, at the last attempt with readings.
+  bool has_plc_clock_ = false;        // The last attempt has read it.
   bool has_skipped_period_ = false;   // Since the last sample.
   bool has_expired_command_ = false;  // The last command was ready too long after its sample.
   bool has_failed_write_ = false;     // Since the last sample.

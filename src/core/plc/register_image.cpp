@@ -21,8 +21,8 @@ void visit_values(const RegisterLayout& layout, const auto& visit) {
     }
   };
   const auto visit_control_registers = [&](size_t offset, size_t count) {
-    if (layout.control_block) {
-      visit(RegisterTable::kHolding, *layout.control_block + offset, count, true);
+    if (const std::optional<uint16_t> address = layout.find_block()) {
+      visit(RegisterTable::kHolding, *address + offset, count, true);
     }
   };
   visit_point(layout.level);

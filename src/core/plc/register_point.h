@@ -92,6 +92,10 @@ struct RegisterLayout {
   uint32_t test_stamp = 0;   // What the PLC shows once it has passed its test for this site.
   ConfigMark config_mark;
   std::span<const uint32_t> site_stamps;  // The same site's test stamps, with any cut-outs.
+  // In place of `control_block`, in shadow mode. It is only read, and the PLC need not have it.
+  std::optional<uint16_t> observed_block;
+
+  std::optional<uint16_t> find_block() const { return control_block ? control_block : observed_block; }
 };
 
 }  // namespace stormmesh

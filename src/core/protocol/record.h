@@ -57,7 +57,7 @@ enum class SpillPhase : uint8_t {
   kFinal,
   kWrap,     // The previous reading again, less the meter's range.
   kJump,     // Water may not explain the step from the previous reading.
-  kAtCrest,  // Since the previous reading the count has stood still, and the level may have been spilling.
+  kAtCrest,  // Since the previous reading nothing shows that the meter would have counted a spill.
   // An outfall without a meter has only these, with an `amount` of 0. Each describes the level since the
   // previous reading.
   kBelowCrest,
@@ -78,7 +78,7 @@ enum class AlarmCode : uint8_t {
   kClockJump,
   kLogFailure,
   kHardwareTrip,
-  kSpill,          // To a river. In statuses only, as is kFlood; overflow records carry the details.
+  kSpill,  // To a river. In statuses only, as is a metered kFlood; overflow records carry the details.
   kInternalError,  // An invariant of the controller failed. The measurement is the source line.
   kFlood,
   kPlcFailure,      // The I/O module does not answer, so the status holds no current reading.

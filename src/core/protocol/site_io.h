@@ -105,6 +105,8 @@ struct Sample {
   // positive step is rain.
   int64_t rain_um = kNoRainReading;
   const MeterQuality* meter_qualities = nullptr;  // One for each totaliser, or null if no device gives any.
+  // This sample ends an outage through which the I/O module is not known to have run, and so to have counted.
+  bool may_follow_stop = false;
 
   int64_t get_true_time_ms() const { return time_ms - clock_error_ms; }
 };

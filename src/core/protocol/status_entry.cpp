@@ -18,6 +18,8 @@ constexpr uint32_t kDigestBit = 1U << (kAlarmShift + 8 * sizeof(AlarmBits));
 constexpr uint32_t kGatewayDetourBit = kDigestBit << 1;
 constexpr uint32_t kUnknownDepthBit = kGatewayDetourBit << 1;
 constexpr uint32_t kStampBit = kUnknownDepthBit << 1;
+constexpr uint32_t kUnobservedOutfallBit = kStampBit << 1;
+constexpr uint32_t kUnresolvedSpillBit = kUnobservedOutfallBit << 1;
 // No liveness report has these flags. kStormBit is added if the actuator is locked out.
 constexpr uint32_t kHeldOrdersFlags = kLivenessBit | kProgressBit;
 // In the byte of an actuator's position.
@@ -25,13 +27,16 @@ constexpr uint8_t kLeftToModelBit = 0x80;
 
 void write_status(WireWriter& writer, const Status& status, bool has_stamp) {
   const std::optional<UploadProgress>& progress = status.progress;
+  const SpillDoubts doubts = status.condition.spill_doubts;
   const bool has_depth = status.depth_mm != kUnknownDepthMm;
   writer.write_varint(
       static_cast<uint32_t>(status.condition.mode) | (status.condition.is_storm ? kStormBit : 0) |
       (progress ? kProgressBit : 0) | (progress && progress->needs_receipt ? kReceiptBit : 0) |
       (progress && progress->order_digest != 0 ? kDigestBit : 0) |
       (progress && progress->is_gateway_detour ? kGatewayDetourBit : 0) | (has_depth ? 0 : kUnknownDepthBit) |
-      (has_stamp ? kStampBit : 0) | uint32_t{status.condition.alarm_bits} << kAlarmShift);
+      (has_stamp ? kStampBit : 0) | (doubts.has_unobserved_outfall ? kUnobservedOutfallBit : 0) |
+      (doubts.has_unresolved_spill ? kUnresolvedSpillBit : 0) |
+      uint32_t{status.condition.alarm_bits} << kAlarmShift);
   writer.write_varint(has_depth ? status.depth_mm : 0);
   if (progress) {
     write_key(writer, progress->last_key);
@@ -53,6 +58,7 @@ void read_status(WireReader& reader, uint32_t flags, Status& status) {
   status.condition.mode = static_cast<OperatingMode>(flags & kModeMask);
   status.condition.alarm_bits = flags >> kAlarmShift;
   status.condition.is_storm = (flags & kStormBit) != 0;
+  status.condition.spill_doubts = {(flags & kUnobservedOutfallBit) != 0, (flags & kUnresolvedSpillBit) != 0};
   const uint32_t depth_mm = reader.read_varint();
   status.depth_mm = (flags & kUnknownDepthBit) != 0 ? kUnknownDepthMm : depth_mm;
   if ((flags & kProgressBit) != 0) {

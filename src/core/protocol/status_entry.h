@@ -20,11 +20,23 @@ inline constexpr size_t kStatusStampSize = 3;  // See status_stamp.h.
 inline constexpr size_t kMaxStatusEntrySize = 64;
 using StatusEntryBuffer = std::array<uint8_t, kMaxStatusEntrySize>;
 
+// Why the absence of AlarmCode::kSpill may not mean that the site's river outfalls are dry.
+struct SpillDoubts {
+  // One has no count of a spill, and its level, or the short time since the boot, cannot rule one out.
+  bool has_unobserved_outfall = false;
+  // Nothing has shown the end of a spill that this boot or an earlier one may have reported. Only without
+  // the alarm, which the historian then keeps as it was.
+  bool has_unresolved_spill = false;
+
+  bool operator==(const SpillDoubts&) const = default;
+};
+
 // What the controller reports of itself, beyond the sample.
 struct SiteCondition {
   OperatingMode mode = OperatingMode::kMesh;
   AlarmBits alarm_bits = 0;
   bool is_storm = false;  // The site has declared a storm.
+  SpillDoubts spill_doubts{};
 
   bool operator==(const SiteCondition&) const = default;
 };

@@ -94,6 +94,11 @@ Alarm take_group(const AlarmRule& rule, const AlarmOccurrence& first, const Live
   if (members.size() >= kWidespreadOccurrenceCount) {
     alarm.priority = rule.priority == AlarmPriority::kLow ? AlarmPriority::kMedium : AlarmPriority::kHigh;
   }
+  // A spill could pass unnoticed, so the sensor must page.
+  if (rule.name == get_alarm_name(AlarmCode::kSuspectSensor) &&
+      state.statuses[first.site].spill_doubts.has_unobserved_outfall) {
+    alarm.priority = AlarmPriority::kMedium;
+  }
   sort_occurrences(alarm);
   return alarm;
 }
@@ -332,7 +337,9 @@ bool is_alarm_current(const SiteStatus& status, std::string_view name) {
                                                                           "internal_error", "log_backlog"};
   const bool lacks_readings =
       has_alarm(status, AlarmCode::kPlcFailure) && std::ranges::count(kAlarmsWithoutReadings, name) == 0;
-  return (is_reporting(status) && !lacks_readings) || find_outage_name(status) == name;
+  const bool is_kept_spill = name == get_alarm_name(AlarmCode::kSpill) &&
+                             has_alarm(status, AlarmCode::kSpill) && !is_spill_observed(status);
+  return (is_reporting(status) && !lacks_readings && !is_kept_spill) || find_outage_name(status) == name;
 }
 
 bool is_alarm_name(std::string_view name) {

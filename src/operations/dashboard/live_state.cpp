@@ -29,12 +29,15 @@ std::vector<bool> find_spilling_totalisers(const HistorianReader& reader, const 
                                            const SiteStatus& status) {
   const auto has_spill_alarm = [&](size_t index) {
     const bool is_river_node = catalogue[site].totalisers[index].is_river;
-    return has_alarm(status, is_river_node ? AlarmCode::kSpill : AlarmCode::kFlood) && !status.is_complete;
+    return (is_river_node ? is_spill_observed(status) : has_alarm(status, AlarmCode::kFlood)) &&
+           !status.is_complete;
   };
   std::vector<bool> are_spilling(ledgers.size());
   for (size_t index = 0; index < ledgers.size(); ++index) {
+    const MeterState& meter = ledgers[index].state;
     are_spilling[index] =
-        (ledgers[index].total_ml > 0 || ledgers[index].state.is_level_only) && has_spill_alarm(index);
+        (ledgers[index].total_ml > 0 || meter.is_level_only || meter.is_stalled || meter.is_unread()) &&
+        has_spill_alarm(index);
   }
   if (std::ranges::count(are_spilling, true) > 1) {
     are_spilling.assign(ledgers.size(), false);

@@ -88,7 +88,8 @@ std::string escape_label_value(const std::string& name) {
 
 // The `outfall` labels of an occurrence.
 struct OutfallLabels {
-  std::vector<std::string> active;  // Its site's outfalls, joined. For a spill, each that spills, or "A or B".
+  std::vector<std::string>
+      active;  // Its site's outfalls, joined. For a spill, each that spills, or "A or B".
   std::vector<std::string> raised;  // Each label that it may have had, unless that outfall's spill has ended.
 };
 
@@ -196,7 +197,8 @@ std::string format_alarm_metrics(const LiveState& state, const City& city) {
   return format_series("active_alarm", "The sites that the cause of each active alarm affects.", active) +
          format_series("raised_alarm", "1 for each active alarm and each of its consequences.", raised) +
          format_series("shelved_alarm", "1 for each shelved alarm.", shelved) +
-         format_series("site_reporting", "Whether the historian has a current status of the site.", reporting);
+         format_series("site_reporting", "Whether the historian has a current status of the site.",
+                       reporting);
 }
 
 // A retraction lowers a total, which would read as a reset, so a new label value starts another series.

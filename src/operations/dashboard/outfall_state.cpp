@@ -26,12 +26,13 @@ std::vector<SiteIndex> list_observing_sites(const LiveState& state, const City& 
 // A site's alarm is in its status, which may arrive long before the records that name the outfall.
 void resolve_spills(const SiteStatus& status, const std::vector<OutfallState*>& outfalls) {
   const bool has_spill_alarm = has_alarm(status, AlarmCode::kSpill) && !status.is_complete;
-  if (has_spill_alarm && outfalls.size() == 1) {
+  if (has_spill_alarm && is_spill_observed(status) && outfalls.size() == 1) {
     outfalls.front()->is_spilling = true;
   }
   const bool is_named = std::ranges::count(outfalls, std::optional(true), &OutfallState::is_spilling) > 0;
   for (OutfallState* outfall : outfalls) {
-    if (!outfall->is_spilling && !outfall->is_silent && status.time_ms && (is_named || !has_spill_alarm)) {
+    if (!outfall->is_spilling && !outfall->is_silent && !status.spill_doubts.has_unobserved_outfall &&
+        status.time_ms && (is_named || !has_spill_alarm)) {
       outfall->is_spilling = false;
     }
   }

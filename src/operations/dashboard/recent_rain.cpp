@@ -37,14 +37,18 @@ RecentRain read_recent_rain(const HistorianReader& reader, SiteIndex site, const
   const int64_t start_ms = now_ms + status.clock_lead_ms - kWindowMs;
   RecentRain rain{.site = site};
   std::optional<Record> previous;
+  int64_t last_reading_ms = kNeverMs;
   for (const StoredRecord& stored : read_rain_records(reader, site, start_ms)) {
     const Record& record = stored.record;
     if (record.time_ms > start_ms) {
       const bool has_previous = previous && previous->key.epoch == record.key.epoch;
-      rain.last_hour_um += has_previous ? record.amount - previous->amount : 0;
+      const bool is_in_window = last_reading_ms >= start_ms || !is_rain_counted_late(record, last_reading_ms);
+      rain.last_hour_um += has_previous && is_in_window ? record.amount - previous->amount : 0;
       rain.has_lost_tips |= !has_previous || RainCoverage{record.detail} != RainCoverage::kComplete;
     }
     rain.logged_ms = record.time_ms - status.clock_lead_ms;
+    last_reading_ms =
+        RainCoverage{record.detail} == RainCoverage::kNoReading ? last_reading_ms : record.time_ms;
     previous = record;
   }
   return rain;

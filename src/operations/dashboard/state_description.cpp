@@ -7,6 +7,7 @@
 #include "core/protocol/status_frame.h"
 #include "operations/dashboard/alarms.h"
 #include "operations/dashboard/live_orders.h"
+#include "operations/dashboard/outfall_state.h"
 #include "operations/page/site_events.h"
 #include "services/historian/replication/replicated_keys.h"
 
@@ -111,6 +112,13 @@ PageJson describe_live_state(const LiveState& state, const City& city) {
           (permit.record.time_ms - state.statuses[permit.site].clock_lead_ms) / 1000;
     }
   }
+  std::vector<uint32_t> unknown_outfalls;
+  for (const OutfallState& outfall :
+       state.statuses.empty() ? std::vector<OutfallState>{} : list_outfall_states(state, city)) {
+    if (!outfall.is_spilling) {
+      unknown_outfalls.push_back(outfall.node);
+    }
+  }
   return {{"phase", get_phase_name(state.phase)},
           {"problem", state.problem},
           {"missing_sites", missing_sites},
@@ -121,6 +129,7 @@ PageJson describe_live_state(const LiveState& state, const City& city) {
           {"clock_speed", state.clock_speed},
           {"sites", std::move(sites)},
           {"spills", describe_each(state.spills, describe_spill)},
+          {"unknown_outfalls", unknown_outfalls},
           {"rain_gauges", describe_each(state.rain_gauges,
                                         [&](const RecentRain& rain) {
                                           return describe_recent_rain(rain, state.statuses[rain.site]);

@@ -217,6 +217,7 @@ class SitePlanner {
       }
       classify_totalisers(configs_[indices_[site]]);
       reindex_crest(city_.sites[site], configs_[indices_[site]]);
+      set_flood_depth(city_.sites[site], configs_[indices_[site]]);
     }
   }
 
@@ -240,6 +241,14 @@ class SitePlanner {
         }
         names.push_back(name);
       }
+    }
+  }
+
+  // A simulation meters every manhole, and a deployment few.
+  void set_flood_depth(const Site& site, ControllerConfig& config) const {
+    const Node& node = city_.model.nodes[site.node];
+    if (city_.discharge_classes[site.node] == DischargeClass::kFlood && node.max_depth_m > 0) {
+      config.site.flood_depth_m = static_cast<float>(node.max_depth_m + node.surcharge_depth_m);
     }
   }
 

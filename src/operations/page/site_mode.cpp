@@ -17,6 +17,10 @@ bool is_reporting(const SiteStatus& status) {
          !status.is_retired;
 }
 
+bool is_spill_observed(const SiteStatus& status) {
+  return has_alarm(status, AlarmCode::kSpill) && !status.spill_doubts.has_unresolved_spill;
+}
+
 std::string_view get_displayed_mode(const SiteStatus& status) {
   if (!is_reporting(status)) {
     return find_outage_name(status).value_or(status.is_retired ? "retired" : "unknown");

@@ -20,6 +20,8 @@ std::optional<std::string_view> find_outage_name(const SiteStatus& status);
 
 // Whether the site's status is current. If not, its readings and alarms are only the last known ones.
 bool is_reporting(const SiteStatus& status);
+// Whether the site itself raises `spill`, and the historian does not only keep that from an earlier status.
+bool is_spill_observed(const SiteStatus& status);
 
 // The reported mode if it still holds. Otherwise the outage's name, "retired", "plc_failure" or "unknown".
 std::string_view get_displayed_mode(const SiteStatus& status);

@@ -108,8 +108,8 @@ Device make_device(SiteIndex index, const LiveState& state, const City& city, co
 void append_outfalls(const LiveState& state, const City& city, std::vector<Metric>& metrics) {
   for (const OutfallState& outfall : list_outfall_states(state, city)) {
     const std::string path = fmt::format("Outfalls/{}/", escape_name(city.model.nodes[outfall.node].name));
-    const Quality quality =
-        get_freshness(outfall.site == kNoSite || is_alarm_current(state.statuses[outfall.site], "spill"));
+    const Quality quality = get_freshness(outfall.site == kNoSite ||
+                                          is_alarm_current(state.statuses[outfall.site], "meter_fault"));
     metrics.push_back(make_metric(path + "Spilling", outfall.is_spilling, quality));
     const std::optional<LoggedSpill>& counter = outfall.counter;
     metrics.push_back(

@@ -130,7 +130,7 @@ SiteConfig ControllerConfig::make_site_config() const {
 RegisterMap ControllerConfig::make_register_map() const {
   RegisterMap map = modbus.make_map(actuator_names, totaliser_names);
   if (site.mode == SiteMode::kShadow) {
-    map.control_block.reset();
+    map.observed_block = std::exchange(map.control_block, std::nullopt);
   }
   return map;
 }

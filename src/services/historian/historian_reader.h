@@ -12,6 +12,7 @@
 #include <string>
 #include <vector>
 
+#include "core/protocol/status_entry.h"
 #include "services/historian/meters/meter_ledger.h"
 #include "services/historian/orders/active_orders.h"
 #include "services/historian/orders/stored_order.h"
@@ -63,9 +64,11 @@ struct ClearedAlarm {
 struct SiteStatus {
   std::optional<int64_t> last_received_ms;  // When anything from the site last arrived. Empty if never.
   std::optional<int64_t> time_ms;           // When the site sampled the fields below. Empty if never.
+  uint32_t epoch = 0;                       // Of its last status that has named one.
   float depth_m = 0;                        // NaN if the site rejected the reading.
   OperatingMode mode = OperatingMode::kMesh;
   AlarmBits alarm_bits = 0;
+  SpillDoubts spill_doubts{};
   uint32_t backlog_count = 0;  // Records that the site held unacknowledged.
   std::vector<float> positions;
   uint8_t left_to_model_bits = 0;  // By actuator.

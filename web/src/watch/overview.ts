@@ -101,7 +101,11 @@ export function createSpillingBadge(state: LiveState, spill: LiveState["spills"]
   if (isSpillingNow(state, spill)) {
     return createBadge("spill", "spilling");
   }
-  return isReporting(status) && !status.alarms?.includes("meter_fault") ? "" : createBadge("unknown");
+  const isUnknown =
+    !isReporting(status) ||
+    Boolean(status.alarms?.includes("meter_fault")) ||
+    Boolean(state.unknown_outfalls?.includes(spill.node));
+  return isUnknown ? createBadge("unknown") : "";
 }
 
 export function createMapState(network: Network, state: LiveState): MapState {
@@ -150,8 +154,9 @@ function createSpillTile({ nodes }: Network, state: LiveState): HTMLElement {
   };
   const river = summarise("river");
   const streets = summarise("flood");
+  const isAnyUnknown = river.unknownCount > 0 || Boolean(state.unknown_outfalls?.length);
   const details = [
-    `${river.spillingCount} ${river.unknownCount > 0 ? "known to be " : ""}spilling now`,
+    `${river.spillingCount} ${isAnyUnknown ? "known to be " : ""}spilling now`,
     ...(river.unknownCount > 0 ? [`${formatCount(river.unknownCount, "outfall")} unknown`] : []),
     `streets ${streets.total}${streets.spillingCount > 0 ? `, ${streets.spillingCount} flooding now` : ""}`,
   ];

@@ -38,6 +38,13 @@ void CrestMonitor::add_sample(int64_t time_ms, float depth_m) {
   // A sample after an outage ends it only at the next call, so that callers see kUnknown in between.
   has_level_ = !follows_outage;
   previous_depth_ms_ = last_depth_ms_;
+  if (std::isnan(depth_m)) {
+    missing_start_ms_ = std::min(missing_start_ms_, time_ms);
+    missing_count_ += missing_count_ < UINT8_MAX ? 1 : 0;
+  } else if (has_level_) {
+    missing_start_ms_ = INT64_MAX;
+    missing_count_ = 0;
+  }
   if (!std::isnan(depth_m)) {
     // Water that spills over a wide rim stands exactly at the crest, and 84% of its samples pass this test.
     lowest_crest_.add_sample(head_m >= -noise_m_ - crest_.uncertain_range_m, time_ms - last_depth_ms_);
@@ -61,8 +68,12 @@ LevelEvidence CrestMonitor::get_evidence(int64_t time_ms) const {
   const auto add_travel_time = [&](int64_t start_ms) {
     return start_ms == INT64_MAX ? start_ms : start_ms + crest_.travel_time.count();
   };
-  return {add_travel_time(overflow_start_ms_), add_travel_time(crest_start_ms_),
-          add_travel_time(time_ms - int64_t{low_sample_count_} * kSamplePeriod.count())};
+  return {add_travel_time(overflow_start_ms_),
+          add_travel_time(crest_start_ms_),
+          add_travel_time(time_ms - int64_t{low_sample_count_} * kSamplePeriod.count()),
+          missing_count_ > kMaxDebounceCount + 1 ? missing_start_ms_ : INT64_MAX,
+          get_level(),
+          !crest_.has_other_source};
 }
 
 }  // namespace stormmesh

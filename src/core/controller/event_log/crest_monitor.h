@@ -20,6 +20,9 @@ struct LevelEvidence {
   int64_t overflow_start_ms = INT64_MAX;  // Water has been reaching the meter since then.
   int64_t crest_start_ms = INT64_MAX;     // It may have been.
   int64_t dry_start_ms = INT64_MAX;       // No water has reached it since then.
+  int64_t missing_start_ms = INT64_MAX;   // No sample has had a level since then, for longer than a blip.
+  CrestLevel level = CrestLevel::kUnknown;
+  bool is_only_source = false;  // So kBelow rules a spill out.
 };
 
 class CrestMonitor {
@@ -52,8 +55,10 @@ class CrestMonitor {
   int64_t previous_depth_ms_ = kNeverMs;
   int64_t overflow_start_ms_ = INT64_MAX;  // Of the head at which a meter must count.
   int64_t crest_start_ms_ = INT64_MAX;     // Of kUncertain or kOver.
+  int64_t missing_start_ms_ = INT64_MAX;
   float noise_m_;
   uint16_t low_sample_count_ = 0;  // Consecutive levels below `no_spill_depth_m`. Saturates.
+  uint8_t missing_count_ = 0;      // Consecutive samples without a level. Saturates.
   Debouncer lowest_crest_;
   Debouncer highest_crest_;
   bool has_level_ = false;

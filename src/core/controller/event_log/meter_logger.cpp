@@ -22,12 +22,20 @@ bool MeterLogger::add_sample(const Sample& site_sample, int64_t final_ms, LevelE
   now_ms_ = site_sample.time_ms;
   const MeterReading sample = check_quality(site_sample, log);
   const int64_t previous_move_ms = last_move_ms_;
+  const bool was_unread = unread_ms_ != INT64_MAX;
+  has_unlogged_stop_ |= site_sample.may_follow_stop;
+  usable_count_ = site_sample.may_follow_stop ? 0 : usable_count_;
   const bool is_healthy = tracker_.add_sample(sample);
   const bool has_stall = !tracker_.has_count() || has_stood_still(level.overflow_start_ms);
   add_flag(ReadingFlag::kIsStalled, has_stall);
   update_alarm(sample.time_ms, is_healthy && !has_stall, log);
   report_missing_numbers(sample, log);
-  const bool is_at_crest = has_stood_still(level.crest_start_ms);
+  // A PLC may compute the count from the level, so without one only a count that rises is a witness.
+  const bool lacks_witness =
+      level.missing_start_ms != INT64_MAX && !(has_counted_without_level(level) && has_recent_rise());
+  const bool is_at_crest = lacks_witness || has_stood_still(level.crest_start_ms);
+  const bool has_new_doubt = (is_at_crest && !is_at_crest_) || (has_stall && !has_stall_) ||
+                             (unread_ms_ != INT64_MAX && !was_unread);
   if (!has_final_reading_ && has_stall && !has_stall_) {
     log_reading(tracker_.get_confirmed(), get_ongoing_phase(), log);
   } else if (!has_final_reading_ && is_at_crest != is_at_crest_) {
@@ -64,7 +72,46 @@ bool MeterLogger::add_sample(const Sample& site_sample, int64_t final_ms, LevelE
   }
   missing_count_ =
       tracker_.get_last_continuous_ms() == now_ms_ ? 0 : std::min(missing_count_, kMaxBlipSampleCount) + 1;
-  return last_move_ms_ - previous_move_ms > kIdleReadingPeriodMs && last_move_ms_ < now_ms_;
+  assess_spill(level);
+  return (has_new_doubt && reports_outages()) ||
+         (last_move_ms_ - previous_move_ms > kIdleReadingPeriodMs && last_move_ms_ < now_ms_);
+}
+
+// Water from before the level was lost may show as late as the meter's refresh.
+bool MeterLogger::has_counted_without_level(const LevelEvidence& level) const {
+  return tracker_.get_last_rise_ms() - tracker_.get_config().refresh.count() > level.missing_start_ms;
+}
+
+void MeterLogger::assess_spill(const LevelEvidence& level) {
+  if (!is_real_meter()) {
+    is_spilling_ = has_recent_rise();
+    has_unresolved_spill_ = false;
+    return;
+  }
+  const bool is_usable = missing_count_ <= kMaxBlipSampleCount && tracker_.has_count();
+  const bool is_confirmed = tracker_.get_confirmed().time_ms != kNeverMs;
+  usable_count_ = is_usable && is_confirmed ? std::min<int>(usable_count_ + 1, UINT8_MAX) : 0;
+  const bool is_level_dry = level.level == CrestLevel::kBelow && level.is_only_source;
+  // The level has raised the alarm for the water that a meter shows at its return.
+  const bool is_rise_past =
+      is_level_dry && tracker_.get_last_rise_ms() <= now_ms_ - (usable_count_ - 1) * kPeriodMs;
+  // A rise that is not confirmed yet may be a blip, unless the level agrees with it.
+  const bool is_counting = has_recent_rise() && !(is_usable && is_rise_past) &&
+                           (is_spill_open_ || last_move_ms_ >= tracker_.get_last_rise_ms() ||
+                            (tracker_.has_pending_rise() && level.level >= CrestLevel::kUncertain));
+  const bool is_overflowing = level.overflow_start_ms != INT64_MAX && level.level == CrestLevel::kOver;
+  is_spilling_ = is_counting || (is_usable ? has_stall_ && is_overflowing : level.level == CrestLevel::kOver);
+
+  const bool has_waited = usable_count_ * kPeriodMs >= compute_stop_delay_ms();
+  const bool lacks_level = level.missing_start_ms != INT64_MAX;
+  const bool has_ended = is_usable ? has_waited && !is_overflowing && !tracker_.has_pending_rise() &&
+                                         (!lacks_level || has_counted_without_level(level))
+                                   : is_level_dry;
+  has_unresolved_spill_ = logs_when_idle() && (is_spilling_ || (has_unresolved_spill_ && !has_ended));
+  const bool may_be_rising = tracker_.has_pending_rise() && level.level == CrestLevel::kUnknown;
+  // The records say which meter is not usable.
+  is_unobserved_ = logs_when_idle() && !is_spilling_ &&
+                   (is_at_crest_ || (is_usable && (!has_waited || is_overflowing || may_be_rising)));
 }
 
 // The count and its quality may come from two requests, so the sample that shows a reset has no count.
@@ -288,13 +335,17 @@ bool MeterLogger::log_reading(MeterReading reading, SpillPhase phase, EventLog& 
     context.refresh_ms = std::max<int64_t>(config.refresh.count(), count_time_ms);
   }
   record.value = encode_reading_context(context);
+  const bool ends_outage = (flags & get_flag_bit(ReadingFlag::kFollowsOutage)) != 0;
   if (has_unlogged_jump_) {
     record.detail = static_cast<uint8_t>(SpillPhase::kJump);
+  } else if (has_unlogged_stop_ && ends_outage) {
+    record.detail = static_cast<uint8_t>(SpillPhase::kAtCrest);
   }
   if (!append_reading(record, log)) {
     return false;
   }
   has_logged_ = true;
+  has_unlogged_stop_ &= !ends_outage;
   unread_ms_ = reading.time_ms >= unread_ms_ ? INT64_MAX : unread_ms_;
   unlogged_flags_ = 0;
   const bool has_logged_jump = has_unlogged_jump_;

@@ -17,13 +17,18 @@ class MeterLogger {
       : tracker_(config), totaliser_index_(totaliser_index), site_(site) {}
 
   // Takes a sample of the whole site. The first reading from `final_ms` on is logged as the final one, and
-  // ends the logging. Returns whether it has logged, late, the start of a spill after a dry spell.
+  // ends the logging. Returns whether it has logged, late, the start of a spill after a dry spell, or a
+  // doubt.
   bool add_sample(const Sample& site_sample, int64_t final_ms, LevelEvidence level, EventLog& log);
 
   uint16_t get_totaliser_index() const { return totaliser_index_; }
-  bool is_spilling(int64_t now_ms) const {
-    return now_ms - tracker_.get_last_rise_ms() < compute_stop_delay_ms();
-  }
+  // These three are as of the last sample. The outfall spills by its count, or by its level if the meter has
+  // failed.
+  bool is_spilling() const { return is_spilling_; }
+  // See SpillDoubts.
+  bool is_unobserved() const { return is_unobserved_; }
+  bool has_unresolved_spill() const { return has_unresolved_spill_; }
+  void resolve_spill() { has_unresolved_spill_ = false; }
   bool has_alarm() const { return has_alarm_; }
   bool has_final_reading() const { return has_final_reading_; }
   // Whether an unchanged sample would do nothing before the next idle reading.
@@ -46,6 +51,9 @@ class MeterLogger {
   bool log_report(MeterReport report, float value, int64_t reading_ml, EventLog& log) const;
   bool log_description(int64_t reading_ml, EventLog& log);
   void update_alarm(int64_t time_ms, bool is_healthy, EventLog& log);
+  bool has_recent_rise() const { return now_ms_ - tracker_.get_last_rise_ms() < compute_stop_delay_ms(); }
+  bool has_counted_without_level(const LevelEvidence& level) const;
+  void assess_spill(const LevelEvidence& level);
   void report_missing_numbers(MeterReading sample, EventLog& log);
   bool can_be_placeholder(const MeterReading& reading) const;
   bool has_small_range() const;
@@ -74,6 +82,11 @@ class MeterLogger {
   bool has_logged_fault_ : 1 = false;   // Since the last MeterReport::kGood.
   bool has_device_event_ : 1 = false;   // A fault or a reset since the last confirmed reading.
   bool needs_description_ : 1 = false;  // Before the next reading.
+  bool has_unlogged_stop_ : 1 = false;  // See Sample::may_follow_stop.
+  bool is_spilling_ : 1 = false;
+  bool is_unobserved_ : 1 = false;
+  bool has_unresolved_spill_ : 1 = true;  // An earlier boot may have reported one.
+  uint8_t usable_count_ = 0;  // Samples in a row at which the meter has had a confirmed count. Saturates.
   const SiteConfig& site_;
   int64_t now_ms_ = 0;
   int64_t last_move_ms_ = kNeverMs;  // Among the confirmed readings.

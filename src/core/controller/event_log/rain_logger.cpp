@@ -8,7 +8,6 @@
 namespace stormmesh {
 namespace {
 
-constexpr int64_t kRainReadingPeriodMs = 60'000;
 // Dry records are the evidence that the gauge was read.
 constexpr int64_t kDryReadingPeriodMs = 3'600'000;
 // Limits the records of a gauge or a PLC that misses samples all day.

@@ -57,7 +57,10 @@ bool SpillLogger::scan_totalisers(const Sample& sample, EventLog& log) {
   bool has_new_spill = false;
   if (state_.crest != nullptr) {
     // A controller that has failed no longer calls set_depth.
-    state_.crest->add_sample(sample.time_ms, std::exchange(depth_m_, NAN));
+    const float depth_m = std::exchange(depth_m_, NAN);
+    // That level is of the previous sample, which an outage makes too old.
+    const bool follows_outage = sample.time_ms - state_.previous_scan_ms > kMaxObservedGapMs;
+    state_.crest->add_sample(sample.time_ms, follows_outage ? NAN : depth_m);
   }
   if (state_.level != nullptr) {
     has_new_spill = state_.level->log_level(*state_.crest, sample.time_ms, log);
@@ -68,7 +71,7 @@ bool SpillLogger::scan_totalisers(const Sample& sample, EventLog& log) {
     const bool has_level = state_.crest != nullptr && state_.crest->get_crest().totaliser_index == index;
     has_new_spill |= meter.add_sample(
         sample, INT64_MAX, has_level ? state_.crest->get_evidence(sample.time_ms) : LevelEvidence{}, log);
-    if (meter.is_spilling(sample.time_ms)) {
+    if (meter.is_spilling()) {
       raise_spill_alarm(index);
     }
     alarm_bits_ |= meter.has_alarm() ? get_alarm_bit(AlarmCode::kMeterFault) : 0;
@@ -80,6 +83,7 @@ bool SpillLogger::scan_totalisers(const Sample& sample, EventLog& log) {
       is_settled = is_settled && state_.totalisers[index].is_spilling == 0;
     }
   }
+  update_doubts();
   state_.previous_scan_ms = sample.time_ms;
   if (alarm_bits_ != 0 || !is_settled) {
     next_scan_ms_ = 0;
@@ -88,6 +92,31 @@ bool SpillLogger::scan_totalisers(const Sample& sample, EventLog& log) {
         state_.meters.empty() ? INT64_MAX : get_next_reading_ms(sample.time_ms, kIdleReadingPeriodMs);
   }
   return has_new_spill;
+}
+
+void SpillLogger::update_doubts() {
+  const bool is_raised = (alarm_bits_ & get_alarm_bit(AlarmCode::kSpill)) != 0;
+  // The first spill of a boot explains any alarm from before it, so a dead meter cannot hold another's alarm.
+  const bool is_first_spill = is_raised && !std::exchange(state_.has_raised_spill, true);
+  doubts_ = {};
+  for (MeterLogger& meter : state_.meters) {
+    if (is_first_spill && !meter.is_spilling()) {
+      meter.resolve_spill();
+    }
+    doubts_.has_unobserved_outfall |= meter.is_unobserved();
+    doubts_.has_unresolved_spill |= meter.has_unresolved_spill();
+  }
+  if (state_.level != nullptr) {
+    const CrestLevel level = state_.crest->get_level();
+    state_.has_unresolved_level =
+        level == CrestLevel::kOver ||
+        (state_.has_unresolved_level && level != CrestLevel::kBelow && !is_first_spill);
+    doubts_.has_unobserved_outfall |=
+        level != CrestLevel::kOver &&
+        (level != CrestLevel::kBelow || state_.crest->get_crest().has_other_source);
+    doubts_.has_unresolved_spill |= state_.has_unresolved_level;
+  }
+  doubts_.has_unresolved_spill &= !is_raised;
 }
 
 void SpillLogger::scan_totaliser(const Sample& sample, uint16_t index, EventLog& log) {
@@ -123,6 +152,7 @@ void SpillLogger::raise_spill_alarm(uint16_t index) {
 
 void SpillLogger::log_final_readings(const Sample& sample, EventLog& log) {
   alarm_bits_ = 0;
+  doubts_ = {};
   const size_t count = sample.totalisers_ml.size();
   if (state_.final_count > count) {
     return;

@@ -10,6 +10,7 @@
 #include "core/controller/event_log/meter_logger.h"
 #include "core/protocol/site_config.h"
 #include "core/protocol/site_io.h"
+#include "core/protocol/status_entry.h"
 
 namespace stormmesh {
 
@@ -18,7 +19,7 @@ class SpillLogger {
   SpillLogger(const SiteConfig& config, Arena& arena);
 
   // Appends the readings that are due. The caller commits. Returns whether one is the first of a spill that
-  // has waited for its confirmation, and so should not wait for a batch too.
+  // has waited for its confirmation, or puts an outfall in doubt, and so should not wait for a batch too.
   bool observe(const Sample& sample, EventLog& log) {
     // A totaliser that can fall is scanned at every sample, so an unchanged sum means that none has moved.
     const auto sum_ml = static_cast<uint32_t>(sum_totalisers_ml(sample));
@@ -40,6 +41,7 @@ class SpillLogger {
   int64_t get_next_scan_ms() const { return next_scan_ms_; }
   // Those of AlarmCode::kSpill, kFlood and kMeterFault.
   AlarmBits get_alarm_bits() const { return alarm_bits_; }
+  SpillDoubts get_doubts() const { return doubts_; }
 
  private:
   // All that a site can afford for each of kMaxTotalisers.
@@ -55,14 +57,17 @@ class SpillLogger {
     std::span<Totaliser> totalisers;
     std::span<MeterLogger> meters;
     int64_t previous_scan_ms = kNeverMs;
-    CrestMonitor* crest = nullptr;  // Only at a site with real meters, or without one for its outfall.
-    LevelLogger* level = nullptr;   // Only at the latter.
-    int64_t final_ms = INT64_MAX;   // Of the first sample after the decommissioning.
-    uint16_t final_count = 0;       // Totalisers finished; one more than all after the kFinal record.
+    CrestMonitor* crest = nullptr;     // Only at a site with real meters, or without one for its outfall.
+    LevelLogger* level = nullptr;      // Only at the latter.
+    int64_t final_ms = INT64_MAX;      // Of the first sample after the decommissioning.
+    uint16_t final_count = 0;          // Totalisers finished; one more than all after the kFinal record.
+    bool has_raised_spill = false;     // In this boot.
+    bool has_unresolved_level = true;  // As MeterLogger::has_unresolved_spill, for `level`.
   };
 
   bool scan_totalisers(const Sample& sample, EventLog& log);
   void scan_totaliser(const Sample& sample, uint16_t index, EventLog& log);
+  void update_doubts();
   void raise_spill_alarm(uint16_t index);
 
   ScanState& state_;
@@ -70,6 +75,7 @@ class SpillLogger {
   uint32_t sum_ml_ = 0;  // The low bits, as in Totaliser.
   float depth_m_ = NAN;
   AlarmBits alarm_bits_ = 0;
+  SpillDoubts doubts_;
 };
 
 }  // namespace stormmesh

@@ -108,7 +108,8 @@ bool StatusReporter::handle_cycle(const Sample& sample, SiteCondition condition,
   const ReportingMode mode = link.get_mode();
   const bool is_new_historian = mode.historian_boot != mode_.historian_boot;
   const bool has_new_alarm =
-      (condition.alarm_bits & ~condition_.alarm_bits) != 0 || (condition.is_storm && !condition_.is_storm);
+      (condition.alarm_bits & ~condition_.alarm_bits) != 0 || (condition.is_storm && !condition_.is_storm) ||
+      (condition.spill_doubts.has_unobserved_outfall && !condition_.spill_doubts.has_unobserved_outfall);
   const bool has_new_order =
       condition.mode != condition_.mode && (is_ordered(condition.mode) || is_ordered(condition_.mode));
   // An operator watches an overridden gate reach its setting.
@@ -130,10 +131,10 @@ bool StatusReporter::handle_cycle(const Sample& sample, SiteCondition condition,
   }
   if (is_due || is_answer || is_new_historian || has_new_alarm || has_new_order ||
       has_new_run_state(sample)) {
-    progress_count_ =
-        is_new_historian || condition.alarm_bits != condition_.alarm_bits || next_hop != next_hop_
-            ? kProgressRepeatCount
-            : progress_count_;
+    progress_count_ = is_new_historian || condition.alarm_bits != condition_.alarm_bits ||
+                              condition.spill_doubts != condition_.spill_doubts || next_hop != next_hop_
+                          ? kProgressRepeatCount
+                          : progress_count_;
     // The historian needs the epoch to order statuses across a step of the clock, and an outage may lose any
     // number of them. The acknowledgement of the boot record shows that the route works again.
     progress_count_ = is_reboot_unacknowledged_ ? kProgressRepeatCount : progress_count_;

@@ -25,11 +25,13 @@ struct RegisterMap {
   uint32_t test_stamp = 0;
   ConfigMark config_mark;
   std::vector<uint32_t> site_stamps;
+  std::optional<uint16_t> observed_block;
 
   RegisterLayout get_layout() const {
-    return {
-        order,        level,      actuators,   totalisers, control_block, rain_gauge ? &*rain_gauge : nullptr,
-        cut_out_mask, test_stamp, config_mark, site_stamps};
+    return {order,        level,         actuators,
+            totalisers,   control_block, rain_gauge ? &*rain_gauge : nullptr,
+            cut_out_mask, test_stamp,    config_mark,
+            site_stamps,  observed_block};
   }
   // For SiteConfig::meters: the first `max_count` totalisers that have a point, those at rivers first.
   std::vector<MeterConfig> list_meters(const std::bitset<kMaxTotalisers>& is_river,

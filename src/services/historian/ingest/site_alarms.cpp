@@ -5,6 +5,7 @@
 
 #include "core/protocol/meter_config.h"
 #include "core/protocol/status_frame.h"
+#include "services/historian/meters/interval.h"
 
 namespace stormmesh {
 namespace {
@@ -92,12 +93,33 @@ void LoggedAlarms::add_record(const Record& record, int64_t time_ms, const Catal
   } else if (record.kind == RecordKind::kAlarm && record.detail < kAlarmCodeCount) {
     // The other alarms have one state for the whole site, whichever asset their records name.
     const AlarmCode code{record.detail};
-    set_alarm(code, code == AlarmCode::kMeterFault ? record.asset : 0, record.amount != 0, time_ms, row);
+    set_alarm(code, code == AlarmCode::kMeterFault ? record.asset : UINT16_MAX, record.amount != 0, time_ms,
+              row);
+  } else if (record.kind == RecordKind::kOverflow && is_level_reading(record)) {
+    add_level_reading(SpillPhase{record.detail} == SpillPhase::kOverCrest, time_ms, row);
   } else if (const SpillPhase phase{record.detail}; record.kind == RecordKind::kOverflow &&
                                                     record.asset < site.totalisers.size() &&
                                                     phase <= SpillPhase::kFinal) {
     set_alarm(site.totalisers[record.asset].is_river ? AlarmCode::kSpill : AlarmCode::kFlood, record.asset,
               phase <= SpillPhase::kContinue, time_ms, row);
+  }
+}
+
+// A reading describes the level since the previous one, and none follows soon to say that a spill has ended.
+// So each extends a cleared occurrence.
+void LoggedAlarms::add_level_reading(bool is_over_crest, int64_t time_ms, StatusRow& row) {
+  const int64_t start_ms = level_spill_start_ms_.value_or(time_ms);
+  level_spill_start_ms_ = is_over_crest ? start_ms : time_ms;
+  if (!is_over_crest ||
+      row.alarm_raised_ms[static_cast<size_t>(AlarmCode::kSpill)].value_or(INT64_MAX) <= time_ms) {
+    return;
+  }
+  const char* name = get_alarm_name(AlarmCode::kSpill);
+  const auto last = std::ranges::find(row.cleared_alarms, name, &ClearedAlarm::alarm);
+  if (last != row.cleared_alarms.end() && last->raised_ms == start_ms) {
+    last->cleared_ms = std::max(last->cleared_ms, time_ms);
+  } else {
+    add_late_alarm(row, {name, start_ms, time_ms});
   }
 }
 

@@ -45,11 +45,13 @@ class LoggedAlarms {
     std::optional<int64_t> previous_end_ms;
   };
 
+  void add_level_reading(bool is_over_crest, int64_t time_ms, StatusRow& row);
   void set_alarm(AlarmCode code, uint16_t asset, bool is_raised, int64_t time_ms, StatusRow& row);
   void begin_occurrence(AlarmCode code, int64_t time_ms, StatusRow& row);
   void end_occurrence(AlarmCode code, int64_t time_ms, StatusRow& row);
 
   std::array<Occurrence, kAlarmCodeCount> occurrences_;
+  std::optional<int64_t> level_spill_start_ms_;  // Of the last level reading that was not over the crest.
 };
 
 }  // namespace stormmesh

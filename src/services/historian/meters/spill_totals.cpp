@@ -15,14 +15,24 @@
 namespace stormmesh {
 namespace {
 
+// A status ends an outage before the reading arrives that has the outage's volume.
+bool awaits_reading(const SiteStatus& status, const MeterState& meter) {
+  const auto failure =
+      std::ranges::find(status.cleared_alarms, get_alarm_name(AlarmCode::kPlcFailure), &ClearedAlarm::alarm);
+  return status.epoch > meter.epoch || (failure != status.cleared_alarms.end() &&
+                                        failure->raised_ms > meter.time_ms - status.clock_lead_ms);
+}
+
 // Only a river's meter has readings while it is dry.
 bool is_meter_silent(const SiteStatus& status, const MeterLedger& ledger, bool is_river, int64_t now_ms) {
   if ((is_river && !ledger.has_reading()) || ledger.state.is_unread() || ledger.state.is_stalled) {
     return true;
   }
-  return !status.is_complete && (status.reachability != Reachability::kReachable ||
-                                 (status.alarm_bits & get_alarm_bit(AlarmCode::kPlcFailure)) != 0 ||
-                                 (is_river && now_ms - ledger.state.time_ms > kMaxMeterSilenceMs));
+  return !status.is_complete &&
+         (status.reachability != Reachability::kReachable ||
+          (status.alarm_bits & get_alarm_bit(AlarmCode::kPlcFailure)) != 0 ||
+          (is_river && awaits_reading(status, ledger.state)) ||
+          (is_river && now_ms + status.clock_lead_ms - ledger.state.time_ms > kMaxMeterSilenceMs));
 }
 
 // The gateways' replicas are the only source of what the store may lack of a retired site's log.

@@ -81,15 +81,11 @@ Archive::Archive(const StoreLocation& location, const Catalogue& catalogue, cons
       meters_(database_),
       frozen_volumes_(database_),
       meter_registry_(catalogue, options.has_readers),
-      previous_clock_offset_ms_(read_clock_offset_ms(database_, options.clock_origin.id)),
       orders_(database_, catalogue, options, take_orders(database_, prefetched_orders_)),
       catch_up_(database_, catalogue, statuses_) {
   std::vector<std::vector<MeterLedger>> ledgers = read_meter_ledgers(database_);
   const bool is_resumed = options.resumed_heartbeat_ms == read_stored_completeness(database_).heartbeat_ms;
   statuses_.follow_clock(options.boot_ms, options.clock_step_ms);
-  if (previous_clock_offset_ms_) {
-    statuses_.resume_clock_leads(options.clock_origin.offset_ms - *previous_clock_offset_ms_);
-  }
   std::vector<SiteIndex> lacking_sites;
   std::vector<SiteIndex> retired_sites;
   sites_.reserve(catalogue.size());
@@ -240,10 +236,10 @@ void Archive::add_entry(int64_t now_ms, const ReceivedEntry& received) {
   if (status != nullptr && received.entry.origin >= sites_.size()) {
     return;
   }
-  if (status != nullptr && levels_) {
-    levels_->insert_status(received.entry.origin, received.entry.time_ms, *status);
-  }
   statuses_.add_entry(received);
+  if (status != nullptr && levels_) {
+    levels_->insert_status(received.entry.origin, statuses_.correct_status_date_ms(received), *status);
+  }
   if (status != nullptr && status->progress) {
     edit_site(received.entry.origin).progress = status->progress;
     orders_.handle_status(now_ms, received.entry.origin, received.entry.time_ms,

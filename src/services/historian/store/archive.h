@@ -93,7 +93,6 @@ class Archive {
   MeterTable meters_;
   FrozenVolumes frozen_volumes_;
   MeterRegistry meter_registry_;
-  std::optional<int64_t> previous_clock_offset_ms_;  // Read before `orders_` replaces it.
   OrderQueue orders_;
   CatchUp catch_up_;
   ReceiptScheduler receipts_;

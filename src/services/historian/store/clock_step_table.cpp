@@ -11,40 +11,79 @@ namespace {
 // Later statuses of a boot refine its offset for this long. After that, a change is drift.
 constexpr int64_t kMeasurementMs = 3'600'000;
 
+void write_lead(Database& database, SiteIndex site, uint32_t epoch, int64_t lead_ms) {
+  Statement(database, "DELETE FROM clock_steps WHERE site_id = ? AND epoch = ?").run(site, epoch);
+  Statement(database, "INSERT INTO clock_steps VALUES(?, ?, ?, ?, ?)")
+      .run_with_checksum(site, epoch, kHistorianClock, lead_ms);
+}
+
+// The clock of a boot is never set, so if it now agrees with the historian's, the latter was wrong when it
+// measured a lead. That also holds for the run of earlier boots with the same lead.
+void clear_false_leads(Database& database, SiteIndex site, uint32_t epoch, int64_t lead_ms) {
+  std::vector<uint32_t> epochs;
+  Statement query(database,
+                  "SELECT epoch, previous_epoch, step_ms FROM clock_steps WHERE site_id = ? AND epoch <= ? "
+                  "ORDER BY epoch DESC");
+  bool is_same_lead = true;
+  for (query.bind(site, epoch); query.step();) {
+    is_same_lead &= query.get(1) == kHistorianClock && std::abs(query.get(2) - lead_ms) < kMinClockStepMs;
+    if (is_same_lead) {
+      epochs.push_back(query.get<uint32_t>(0));
+    }
+  }
+  for (const uint32_t false_epoch : epochs) {
+    write_lead(database, site, false_epoch, 0);
+  }
+}
+
+std::optional<int64_t> read_step_ms(Database& database, SiteIndex site, uint32_t epoch) {
+  std::optional<int64_t> step_ms;
+  Statement query(database, "SELECT step_ms FROM clock_steps WHERE site_id = ? AND epoch = ?");
+  for (query.bind(site, epoch); query.step();) {
+    step_ms = query.get(0);
+  }
+  return step_ms;
+}
+
 }  // namespace
 
 std::vector<ClockStep> read_clock_steps(Database& database) {
   verify_table(database, "clock_steps");
   std::vector<ClockStep> steps;
-  for (Statement query(database, "SELECT site_id, epoch, previous_epoch, step_ms FROM clock_steps");
+  for (Statement query(database,
+                       "SELECT site_id, epoch, previous_epoch, step_ms FROM clock_steps ORDER BY 1, 2");
        query.step();) {
     steps.push_back({query.get<SiteIndex>(0), query.get<uint32_t>(1), query.get<uint32_t>(2), query.get(3)});
   }
   return steps;
 }
 
-void ClockStepTable::add_lead(int64_t now_ms, SiteIndex site, uint32_t epoch, int64_t lead_ms) {
-  SiteClock& clock = sites_[site];
+void ClockStepTable::add_lead(int64_t now_ms, SiteIndex site, uint32_t epoch, int64_t lead_ms,
+                              int64_t stamp_lead_ms) {
+  BootClock& clock = sites_[site];
+  lead_ms = std::abs(lead_ms) >= kMinClockStepMs ? lead_ms : 0;
+  const bool is_agreeing = lead_ms == 0 && std::abs(stamp_lead_ms) < kMinClockStepMs;
   if (epoch > clock.epoch) {
-    clock = {
-        .epoch = epoch, .previous_epoch = clock.epoch, .previous_lead_ms = clock.lead_ms, .start_ms = now_ms};
-  } else if (epoch < clock.epoch) {
+    clock = {.epoch = epoch, .start_ms = now_ms};
+  } else if (epoch < clock.epoch || clock.has_agreed ||
+             (!is_agreeing && (lead_ms == clock.lead_ms || now_ms - clock.start_ms > kMeasurementMs))) {
     return;
   }
   clock.lead_ms = lead_ms;
-  const int64_t difference_ms = lead_ms - clock.previous_lead_ms;
-  const int64_t step_ms = std::abs(difference_ms) >= kMinClockStepMs ? difference_ms : 0;
-  if (clock.previous_epoch != 0 && now_ms - clock.start_ms <= kMeasurementMs &&
-      std::exchange(clock.step_ms, step_ms) != step_ms) {
-    changed_steps_[{site, epoch}] = {site, epoch, clock.previous_epoch, step_ms};
-  }
+  clock.has_agreed = is_agreeing;
+  changed_clocks_[{site, epoch}] = clock;
 }
 
 void ClockStepTable::write_changed_steps(Database& database) {
-  for (const auto& [key, step] : std::exchange(changed_steps_, {})) {
-    Statement(database, "DELETE FROM clock_steps WHERE site_id = ? AND epoch = ?").run(step.site, step.epoch);
-    Statement(database, "INSERT INTO clock_steps VALUES(?, ?, ?, ?, ?)")
-        .run_with_checksum(step.site, step.epoch, step.previous_epoch, step.step_ms);
+  for (const auto& [key, clock] : std::exchange(changed_clocks_, {})) {
+    const auto [site, epoch] = key;
+    const std::optional<int64_t> stored_ms = read_step_ms(database, site, epoch);
+    if (!stored_ms || clock.has_own_row) {
+      write_lead(database, site, epoch, clock.lead_ms);
+      sites_[site].has_own_row |= sites_[site].epoch == epoch;
+    } else if (clock.has_agreed && *stored_ms != 0) {
+      clear_false_leads(database, site, epoch, *stored_ms);
+    }
   }
 }
 

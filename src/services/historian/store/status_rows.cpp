@@ -227,9 +227,11 @@ SiteStatus describe_status_row(const StatusRow& row) {
   StatusSample sample = make_sample(0, row.status);
   SiteStatus site{.last_received_ms = row.last_received_ms,
                   .time_ms = row.sampled_ms,
+                  .epoch = row.status.progress.value_or(UploadProgress{}).last_key.epoch,
                   .depth_m = sample.depth_m,
                   .mode = row.status.condition.mode,
                   .alarm_bits = row.status.condition.alarm_bits,
+                  .spill_doubts = row.status.condition.spill_doubts,
                   .backlog_count = row.status.progress.value_or(UploadProgress{}).backlog_count,
                   .positions = std::move(sample.positions),
                   .left_to_model_bits = row.status.left_to_model_bits,

@@ -46,18 +46,6 @@ void StatusTable::follow_clock(int64_t boot_ms, int64_t step_ms) {
   }
 }
 
-// A lead is measured less exactly once it is large, so none is comparable after a step.
-void StatusTable::resume_clock_leads(int64_t step_ms) {
-  if (std::abs(step_ms) >= kMinClockStepMs) {
-    return;
-  }
-  for (size_t site = 0; site < rows_.size(); ++site) {
-    if (const StatusRow& row = rows_[site]; row.status.progress) {
-      clock_steps_.add_lead(boot_ms_, site, row.status.progress->last_key.epoch, row.clock_lead_ms - step_ms);
-    }
-  }
-}
-
 StatusRow& StatusTable::edit_row(SiteIndex site) {
   blocks_[site / kBlockSiteCount].is_changed = true;
   return rows_[site];
@@ -228,13 +216,17 @@ void StatusTable::add_status(const ReceivedEntry& received, const Status& status
     // The store keeps whole sample periods.
     row.sampled_ms = sampled_ms - sampled_ms % kSamplePeriod.count();
     row.clock_lead_ms = received.entry.time_ms - *row.sampled_ms;
-    // A status from before this boot may have waited in a relay, so its lead is not measured.
-    if (status.progress && status.progress->historian_boot != 0) {
-      clock_steps_.add_lead(received.time_ms, site, status.progress->last_key.epoch, row.clock_lead_ms);
+    // Without a stamp, a clock that is behind looks like a delay.
+    if (status.progress && received.earliest_ms) {
+      clock_steps_.add_lead(received.time_ms, site, status.progress->last_key.epoch, row.clock_lead_ms,
+                            received.entry.time_ms - *received.earliest_ms);
     }
   }
   // A controller that boots without readings knows nothing of the alarms that need them.
-  const AlarmBits kept_bits = has_readings ? 0 : row.status.condition.alarm_bits & ~kAlarmsWithoutReadings;
+  const AlarmBits unresolved_bits =
+      status.condition.spill_doubts.has_unresolved_spill ? get_alarm_bit(AlarmCode::kSpill) : 0;
+  const AlarmBits kept_bits =
+      row.status.condition.alarm_bits & (has_readings ? unresolved_bits : ~kAlarmsWithoutReadings);
   state.reported_alarms.add_status(alarm_bits | kept_bits, sampled_ms, is_after_outage, row);
   const std::optional<UploadProgress> progress = status.progress ? status.progress : row.status.progress;
   row.status = status;
@@ -269,6 +261,12 @@ void StatusTable::add_liveness_report(const StatusEntry& entry, const LivenessRe
                                       get_sign_of_life_ms(report.site).value_or(0));
     set_reachability(report.site, Reachability::kDown, since_ms, entry.origin);
   }
+}
+
+int64_t StatusTable::correct_status_date_ms(const ReceivedEntry& received) const {
+  const int64_t date_ms = received.entry.time_ms;
+  const int64_t time_ms = sites_[received.entry.origin].timeline.correct_date_ms(received.time_ms, date_ms);
+  return std::abs(time_ms - date_ms) >= kMinClockStepMs ? time_ms - time_ms % kSamplePeriod.count() : date_ms;
 }
 
 void StatusTable::add_record(int64_t now_ms, SiteIndex site, const Record& record) {

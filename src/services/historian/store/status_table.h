@@ -27,12 +27,11 @@ class StatusTable {
   // Moves the stored times of arrival by `step_ms`, by which the historian's clock has been set, and to no
   // later than `boot_ms`.
   void follow_clock(int64_t boot_ms, int64_t step_ms);
-  // Lets the sites' next statuses be compared with the stored ones. `step_ms` is the whole step of the
-  // historian's clock since it stored those.
-  void resume_clock_leads(int64_t step_ms);
 
   // Ignores a status that is older than the row's, apart from the history.
   void add_entry(const ReceivedEntry& received);
+  // For a status that has been added. The date of a right clock stays, so that all historians agree on it.
+  int64_t correct_status_date_ms(const ReceivedEntry& received) const;
   // In the order of the log.
   void add_record(int64_t now_ms, SiteIndex site, const Record& record);
   // For a step of unknown volume that has just been stored. `time_ms` is on the site's clock.
