@@ -45,7 +45,7 @@ class RainLogging : public testing::Test {
   SiteConfig config;
   TestDisk disk;
   ControllerStorage storage;
-  EventLog log{config, storage.reset(), disk, 1};
+  EventLog log{config, storage.reset(), disk, 2};
   RainLogger logger;
   int64_t counter_um = 1000;
   int64_t now_s = 0;
@@ -84,6 +84,23 @@ TEST_F(RainLogging, ACounterThatReadsLowAndReturnsBooksOnlyNewRain) {
   counter_um = 1200;
   run_until(200);
   EXPECT_THAT(read_readings(), ElementsAre(Reading(60, kPartial, 0), Reading(120, kPartial, 200)));
+}
+
+TEST_F(RainLogging, AHighBlipBooksNoRainWhenARecordIsDue) {
+  run_until(120);
+  counter_um += 6400;
+  run_until(145);
+  counter_um -= 6400;
+  run_until(3700);
+  EXPECT_THAT(read_readings(), testing::Each(testing::FieldsAre(testing::_, kComplete, 0)));
+}
+
+TEST_F(RainLogging, ARetainedCountThatLoadsAfterARebootBooksNoRain) {
+  counter_um = 0;
+  run_until(20);
+  counter_um = 8000;
+  run_until(100);
+  EXPECT_THAT(read_readings(), ElementsAre(Reading(60, kPartial, 0)));
 }
 
 TEST_F(RainLogging, AGaugeIsDeadAfterAMinuteWithoutAReading) {
