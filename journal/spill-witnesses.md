@@ -29,3 +29,10 @@ outfalls has one flag for all. The rim needs an `apply`.
 **Not fixed.** A power cut of a whole site for under 30 minutes, with an unchanged count, looks like a restart of its controller.
 
 **Tests.** `tests/deployment/test_spill_witnesses.py` on the real programs, and `tests/analysis/spill_witness_test.cpp`.
+
+**The property test** found three more faults while I wrote it. The first sample after an outage compared the crest with the level from before
+it, which booked a spill of 0 s hours late. An outfall read as dry for a sample when its level returned. A meter that returned with a
+higher count raised `spill` a second time.
+
+**TT2.** A site that `apply` added at an unmetered overflow lost its crest, because another site had once listed the node. The site that has
+the crest now lists it too, unless some site meters it.

@@ -94,6 +94,18 @@ def test_an_unmetered_spill_in_the_historians_outage_is_listed(pilot: Pilot, fet
                            for alarm in json.loads(fetch_dashboard("/api/state"))["alarms"]))
 
 
+def test_an_added_site_takes_over_its_unmetered_overflow(pilot: Pilot) -> None:
+    replace_text(pilot.path / "field.toml", r"^.*CSO_R2 = .*\n", "")
+    all_sites = (pilot.path / "sites.csv").read_text()
+    pilot.edit_sites(r"^R2,.*\n", "")
+    pilot.commission("shadow")
+    (pilot.path / "sites.csv").write_text(all_sites)
+    pilot.apply_scenario("--offline")
+    config = pilot.read_config("R2")
+    crest = config["site"]["overflow_crest"]
+    assert (config["totaliser_names"][crest["totaliser_index"]], crest["has_meter"]) == ("CSO_R2", False)
+
+
 def test_a_level_over_the_crest_raises_spill_beside_a_dead_meter(
         pilot: Pilot, fetch_dashboard: Fetch) -> None:
     start_site(pilot).level_m = LEVEL_OVER_CREST_M

@@ -387,7 +387,7 @@ std::optional<PlcFault> PlcIo::read_image(int64_t start_ms) {
   const bool is_observation_due =
       !layout_.control_block && layout_.observed_block && start_ms >= next_observation_ms_;
   const bool has_observed_block = is_observation_due && read_observed_block();
-  has_plc_clock_ = layout_.control_block || has_observed_block;
+  has_plc_clock_ = header_ || has_observed_block;
   std::optional<PlcFault> fault = has_observed_block ? check_plc_clock(start_ms) : std::nullopt;
   if (fault = fault ? fault : read_ranges(false); fault) {
     return fault;

@@ -215,9 +215,28 @@ class SitePlanner {
           configs_[indices_[site]].totaliser_names.push_back(name);
         }
       }
+      add_unmetered_overflow(city_.sites[site], configs_[indices_[site]]);
       classify_totalisers(configs_[indices_[site]]);
       reindex_crest(city_.sites[site], configs_[indices_[site]]);
       set_flood_depth(city_.sites[site], configs_[indices_[site]]);
+    }
+  }
+
+  // Without a meter, only the site that has the crest can detect a spill, whichever site has listed the node.
+  void add_unmetered_overflow(const Site& site, ControllerConfig& config) const {
+    const std::optional<OverflowCrest>& crest = config.site.overflow_crest;
+    if (!crest) {
+      return;
+    }
+    const std::string& name = city_.model.nodes[site.totaliser_nodes[crest->totaliser_index]].name;
+    // The standard map meters each node that its site lists.
+    const auto has_standard_meter = [&](const ControllerConfig& other) {
+      return other.state == ServiceState::kActive && !has_points(other.modbus) &&
+             find_totaliser_index(other.totaliser_names, name);
+    };
+    if (!metered_nodes_.contains(name) && !find_totaliser_index(config.totaliser_names, name) &&
+        std::ranges::none_of(configs_, has_standard_meter)) {
+      config.totaliser_names.push_back(name);
     }
   }
 
