@@ -65,6 +65,15 @@ TEST_F(AlarmsTest, ADeadTrunkIsOneAlarmWithItsConsequences) {
               ElementsAre(Pair("cut_off", SizeIs(200)), Pair("fallback", ElementsAre(9))));
 }
 
+TEST_F(AlarmsTest, NeighboursThatWereDownAtDifferentTimesAreTwoReturnedAlarms) {
+  state_.statuses[5].cleared_alarms = {{"down", 1000, 2000}};
+  state_.statuses[6].cleared_alarms = {{"down", 3000, 5000}};
+  state_.statuses[7].cleared_alarms = {{"down", 4000, 6000}};
+  const std::vector<Alarm> alarms = list_alarms(state_, city_);
+  ASSERT_THAT(alarms, SizeIs(2));
+  EXPECT_THAT(alarms[0].occurrences, SizeIs(2));
+}
+
 TEST_F(AlarmsTest, ALateAcknowledgementOfAnEarlierOccurrenceUndoesNothing) {
   raise_alarm(5, AlarmCode::kSpill, 2000);
   state_.alarm_actions = {{.occurrence = {"spill", 5, 2000}}, {.occurrence = {"spill", 5, 1000}}};

@@ -64,6 +64,33 @@ def test_the_return_has_the_spill_and_the_rain_of_its_period_only(pilot: Pilot, 
     assert "0 logged" in page.read_text("#spills")
 
 
+def test_the_page_says_what_is_complete_and_what_is_of_the_present(pilot: Pilot, page: Page,
+                                                                   tmp_path: Path) -> None:
+    def has_unknown_end() -> bool:
+        pilot.run_command("report", "--out", tmp_path)
+        return all(row["complete"] == "false" for row in read_rows(tmp_path / "return.csv"))
+
+    wait_until(has_unknown_end)
+    page.open((tmp_path / "report.html").as_uri())
+    assert page.read_text("h1") == "Spill return of deployment: incomplete at 4 of 4 outfalls"
+    assert "Issued " in page.read_text("#completeness")
+    assert [(row[1], " to " in row[3]) for row in page.read_table(".completeness")] == [("no", True)] * 4
+    headings = page.list_texts(".deployed-sites th")
+    assert headings[1:4] == ["Present mode", "Present alarms", "Modes in the period"]
+    assert "mesh" in next(row[3] for row in page.read_table(".deployed-sites") if row[0] == SITE)
+
+
+def test_each_printed_page_of_a_long_table_has_its_heading(pilot: Pilot, page: Page, tmp_path: Path) -> None:
+    pilot.run_command("report", "--out", tmp_path)
+    page.open((tmp_path / "report.html").as_uri())
+    page.run_script("const body = document.querySelector('.single-spills tbody');"
+                    "for (let index = 0; index < 150; ++index) {"
+                    "  body.appendChild(body.rows[0].cloneNode(true)).cells[0].textContent = 'copied row';"
+                    "}")
+    sheets = [text for text in page.print_to_pdf(tmp_path / "report.pdf").split("\f") if "copied row" in text]
+    assert len(sheets) > 2 and all("Weather" in text for text in sheets)
+
+
 def test_the_exports_of_two_periods_add_up_to_the_whole(pilot: Pilot) -> None:
     def export_levels(*arguments: str) -> list[dict[str, str]]:
         pilot.run_command("export", *arguments)

@@ -193,6 +193,40 @@ def test_a_site_that_takes_no_decision_is_not_shown_as_mesh(page, server, city_d
     assert "left to model" in page.read_text("#tiles") and "sensing" in page.read_text("#tiles")
 
 
+def test_a_total_is_named_as_one_and_an_unobserved_outfall_is_not_shown_as_dry(page, server):
+    spill = server.state["spills"][0]
+    spill["is_spilling"] = False
+    server.state |= {"spills": [spill], "unknown_outfalls": []}
+    page.open(server.url)
+    assert "All its spills, m³" in page.list_texts("th")
+    badge_count = page.list_texts("td .badge").count("unknown")
+    server.state["unknown_outfalls"] = [spill["node"]]
+    page.wait_until(lambda: page.list_texts("td .badge").count("unknown") == badge_count + 1)
+    assert "known to be spilling" in page.read_text("#tiles")
+
+
+def test_a_permit_is_explained_by_the_sites_mode(page, server, city_directory):
+    status = server.state["sites"][find_site_index(city_directory, SITE_NAME)]
+    status["mode"] = "shadow"
+    page.open(server.url)
+    page.search_asset(SITE_NAME)
+    page.wait_for_text("#asset-status", "stores nothing, whatever the permit")
+    status["mode"] = "override"
+    page.wait_for_text("#asset-status", "override holds equipment here")
+    assert "Capacity to store water" in page.read_text("#permits")
+
+
+def test_a_handover_is_not_shown_as_a_command_that_the_gate_ignores(page, server, city_directory):
+    site = find_site_index(city_directory, SITE_NAME)
+    server.state["sites"][site]["position_percents"] = [101]
+    types = json.loads(server.watcher.send_request(f"/api/events/{site}")[1])["types"]
+    server.history_changes = {"types": [entry | {"detail": "hardware"} if entry["kind"] == "command"
+                                        else entry for entry in types]}
+    page.open(server.url)
+    page.search_asset(SITE_NAME)
+    page.wait_for_text("#asset-status", "handed over to its own logic")
+
+
 def test_a_log_that_is_behind_is_not_taken_for_the_last_word(page, server, city_directory):
     status = server.state["sites"][find_site_index(city_directory, SITE_NAME)]
     status["position_percents"] = [101]

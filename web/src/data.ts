@@ -332,6 +332,8 @@ export interface SpillData {
 export interface DeployedSite {
   name: string;
   mode: string;
+  /** Those that it entered or booted into in the period. */
+  period_modes: string[];
   alarms: string[];
   actuators: { is_left_to_model: boolean }[];
   last_record_s: number | null;
@@ -356,7 +358,19 @@ export interface RecordedRain {
   days: (RainSummary & { start_s: number })[];
 }
 
+export interface Completeness {
+  name: string;
+  /** No reading has confirmed the time from here to the end of the period. */
+  unconfirmed_from_s: number | null;
+  unknown_count: number;
+  /** The first of those. */
+  unknown_intervals_s: [start: number, end: number][];
+}
+
 export interface DeploymentReportData extends SpillData, StorageFile {
+  deployment: string;
+  issued_s: number;
+  completeness: Completeness[];
   rain: RecordedRain;
   revocations: Revocations;
   log_verification: LogVerification;

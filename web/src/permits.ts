@@ -113,7 +113,7 @@ export function describeGaugeGains({ gauge_gains }: StoragePlan): string {
 
 export function createStorageSummary(plan: StoragePlan): HTMLElement[] {
   const tiles = listStorageTotals(plan).map(({ storageClass, label, count, volume }) =>
-    createTile(`store ${label}`, count, volume, getStateColour(storageClass)),
+    createTile(`store ${label}`, count, `capacity ${volume}`, getStateColour(storageClass)),
   );
   return [createDiv("tiles", ...tiles), createNote(describeGaugeGains(plan))];
 }

@@ -23,6 +23,7 @@ class DeploymentHistory {
   TimeRange get_period() const { return period_; }
   // The same with those two ends open, so that it includes the records of a clock that was wrong.
   TimeRange get_record_period() const { return record_period_; }
+  int64_t get_now_ms() const { return now_ms_; }
   const Catalogue& get_catalogue() const { return catalogue_; }
   const HistorianReader& get_reader() const { return reader_; }
 

@@ -3,6 +3,7 @@
 #include <array>
 #include <future>
 #include <map>
+#include <set>
 
 #include "analysis/report/deployment_history.h"
 #include "analysis/report/revocations.h"
@@ -19,6 +20,7 @@ namespace {
 struct SiteCounts {
   std::array<int64_t, kMaxRecordKindCount> by_kind{};
   std::optional<int64_t> last_record_ms;
+  std::set<std::string_view> modes;  // Those that it has entered.
 
   int64_t get_count(RecordKind kind) const { return by_kind.at(static_cast<size_t>(kind)); }
 };
@@ -44,6 +46,7 @@ PageJson describe_site(const CatalogueSite& site, SiteStatus status, const SiteC
   return {{"name", site.name},
           {"actuators", actuators},
           {"mode", get_displayed_mode(status)},
+          {"period_modes", counts.modes},
           {"alarms", list_site_alarms(status)},
           {"last_record_s",
            counts.last_record_ms ? PageJson((*counts.last_record_ms - period.from_ms) / 1000) : PageJson()},
@@ -84,6 +87,11 @@ LogSummary summarise_logs(const StoreLocation& location, TimeRange period) {
     SiteCounts& site_counts = summary.counts[stored.site];
     ++site_counts.by_kind.at(static_cast<size_t>(stored.record.kind));
     site_counts.last_record_ms = stored.record.time_ms;
+    if (const char* mode = stored.record.kind == RecordKind::kMode
+                               ? get_mode_name(OperatingMode{stored.record.detail})
+                               : nullptr) {
+      site_counts.modes.insert(mode);
+    }
   });
   return summary;
 }
@@ -114,6 +122,9 @@ std::vector<std::filesystem::path> write_deployment_report(const std::filesystem
   data.erase("min_counted_flow_lps");
   data["start_unix_s"] = start_unix_s;
   data["duration_s"] = duration_ms / 1000;
+  data["deployment"] = std::filesystem::weakly_canonical(directory).filename().string();
+  data["issued_s"] = (history.get_now_ms() - period.from_ms) / 1000;
+  data["completeness"] = spill_return.describe_completeness();
   data["rain"] = spill_return.describe_rain();
   data["revocations"] = revocations.describe_revocations(catalogue.size(), {});
   data["log_verification"] = describe_log_verification(verification, period.from_ms);

@@ -10,6 +10,8 @@
 namespace stormmesh {
 namespace {
 
+constexpr size_t kMaxListedIntervalCount = 20;
+
 // The parts of `period` that lie in one UTC day each.
 std::vector<TimeRange> list_days(TimeRange period, int64_t start_unix_s) {
   std::vector<TimeRange> days;
@@ -96,6 +98,25 @@ std::string SpillReturn::format_rain_csv() const {
     }
   }
   return text;
+}
+
+PageJson SpillReturn::describe_completeness() const {
+  return describe_each(outfalls, [&](const OutfallSpills& outfall) -> PageJson {
+    std::vector<UnknownInterval> intervals = outfall.unknown_intervals;
+    if (outfall.unknown_from_ms) {
+      intervals.push_back({*outfall.unknown_from_ms, period.to_ms - period.from_ms});
+    }
+    const auto describe_interval = [](const UnknownInterval& interval) {
+      return PageJson::array({interval.start_ms / 1000, interval.end_ms / 1000});
+    };
+    return {{"name", outfall.name},
+            {"unconfirmed_from_s",
+             outfall.unconfirmed_from_ms ? PageJson(*outfall.unconfirmed_from_ms / 1000) : PageJson()},
+            {"unknown_count", intervals.size()},
+            {"unknown_intervals_s",
+             describe_each(std::span(intervals).first(std::min(intervals.size(), kMaxListedIntervalCount)),
+                           describe_interval)}};
+  });
 }
 
 PageJson SpillReturn::describe_rain() const {

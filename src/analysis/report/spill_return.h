@@ -26,6 +26,8 @@ struct SpillReturn {
   std::string format_rain_csv() const;
   // `RecordedRain` in web/src/data.ts.
   PageJson describe_rain() const;
+  // `Completeness` in web/src/data.ts, for each outfall.
+  PageJson describe_completeness() const;
 };
 
 }  // namespace stormmesh

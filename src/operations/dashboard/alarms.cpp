@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 #include <tuple>
 #include <utility>
 
@@ -56,8 +57,9 @@ using OccurrencePool = std::vector<std::vector<AlarmOccurrence>>;
 void take_connected_occurrences(const City& city, const auto& is_related, OccurrencePool& pool,
                                 std::vector<AlarmOccurrence>& members) {
   const auto take_from_site = [&](SiteIndex site) {
-    std::ranges::copy_if(pool[site], std::back_inserter(members), is_related);
-    std::erase_if(pool[site], is_related);
+    const auto related = std::ranges::stable_partition(pool[site], std::not_fn(is_related));
+    members.insert(members.end(), related.begin(), related.end());
+    pool[site].erase(related.begin(), related.end());
   };
   for (size_t visited_count = 0; visited_count < members.size();) {
     const SiteIndex site = members[visited_count++].site;
@@ -72,12 +74,29 @@ void sort_occurrences(Alarm& alarm) {
   });
 }
 
-Alarm take_group(const AlarmRule& rule, const AlarmOccurrence& first, const LiveState& state,
-                 const City& city, OccurrencePool& pool) {
+// When a cleared occurrence ended. Empty for one that is raised.
+std::optional<int64_t> find_cleared_ms(const AlarmOccurrence& occurrence, const LiveState& state) {
+  for (const ClearedAlarm& cleared : state.statuses[occurrence.site].cleared_alarms) {
+    if (cleared.alarm == occurrence.alarm && cleared.raised_ms == occurrence.raised_ms) {
+      return cleared.cleared_ms;
+    }
+  }
+  return std::nullopt;
+}
+
+Alarm take_group(const AlarmRule& rule, const AlarmOccurrence& first, bool is_returned,
+                 const LiveState& state, const City& city, OccurrencePool& pool) {
   std::vector<AlarmOccurrence> members{first};
   if (rule.is_shared_by_neighbours) {
-    take_connected_occurrences(
-        city, [&](const AlarmOccurrence& other) { return other.alarm == rule.name; }, pool, members);
+    // Occurrences that were never raised together have no common cause.
+    const auto is_related = [&](const AlarmOccurrence& other) {
+      const auto overlaps = [&](const AlarmOccurrence& member) {
+        return other.raised_ms <= find_cleared_ms(member, state) &&
+               member.raised_ms <= find_cleared_ms(other, state);
+      };
+      return other.alarm == rule.name && (!is_returned || std::ranges::any_of(members, overlaps));
+    };
+    take_connected_occurrences(city, is_related, pool, members);
   }
   Alarm alarm{.priority = rule.priority, .occurrences = members};
   const auto is_consequence = [&](const AlarmOccurrence& other) {
@@ -103,7 +122,8 @@ Alarm take_group(const AlarmRule& rule, const AlarmOccurrence& first, const Live
   return alarm;
 }
 
-std::vector<Alarm> group_by_cause(OccurrencePool pool, const LiveState& state, const City& city) {
+std::vector<Alarm> group_by_cause(OccurrencePool pool, bool is_returned, const LiveState& state,
+                                  const City& city) {
   std::vector<Alarm> alarms;
   for (const AlarmRule& rule : kAlarmRules) {
     for (std::vector<AlarmOccurrence>& occurrences : pool) {
@@ -111,7 +131,7 @@ std::vector<Alarm> group_by_cause(OccurrencePool pool, const LiveState& state, c
           entry != occurrences.end()) {
         const AlarmOccurrence first = std::move(*entry);
         occurrences.erase(entry);
-        alarms.push_back(take_group(rule, first, state, city, pool));
+        alarms.push_back(take_group(rule, first, is_returned, state, city, pool));
       }
     }
   }
@@ -355,7 +375,7 @@ std::vector<std::string_view> list_alarm_names() {
 std::vector<Alarm> list_alarms(const LiveState& state, const City& city) {
   const ActionIndex actions(state);
   OccurrencePools pools = collect_occurrences(state, actions);
-  std::vector<Alarm> alarms = group_by_cause(std::move(pools.active), state, city);
+  std::vector<Alarm> alarms = group_by_cause(std::move(pools.active), false, state, city);
   for (Alarm& alarm : alarms) {
     set_active_state(alarm, actions);
   }
@@ -364,7 +384,7 @@ std::vector<Alarm> list_alarms(const LiveState& state, const City& city) {
     alarm.is_current = is_current(alarm, state);
     alarm.logged_start_ms = find_logged_start_ms(alarm, state);
   }
-  for (Alarm& alarm : group_by_cause(std::move(pools.returned), state, city)) {
+  for (Alarm& alarm : group_by_cause(std::move(pools.returned), true, state, city)) {
     set_returned_state(alarms.emplace_back(std::move(alarm)), state);
   }
   append_store_alarms(state, actions, alarms);

@@ -156,9 +156,13 @@ export class LiveAssetDetails {
     }
     const command = this.events.findLast((event) => event.kind === "command" && event.actuator === actuator);
     // A log that is behind lacks the last command.
-    return command && Math.round(command.value) !== percent && !isLogIncomplete(state.sites[site])
-      ? `newest command received: ${command.value}%, ${formatAge(state, command.timeS)}`
-      : "";
+    if (!command || Math.round(command.value) === percent || isLogIncomplete(state.sites[site])) {
+      return "";
+    }
+    const age = formatAge(state, command.timeS);
+    return command.detail === "hardware"
+      ? `handed over to its own logic ${age}`
+      : `newest command received: ${command.value}%, ${age}`;
   }
 
   /** The node's own spill, and those that its controller logs. */
@@ -181,7 +185,9 @@ export class LiveAssetDetails {
         "",
         createElement("strong", {}, `${formatSpillTotal(state, spill)} m³ `),
         createSpillingBadge(state, spill),
-        createNote(`site last heard: ${formatAge(state, state.sites[spill.site].heard_s)}`),
+        createNote(
+          `the total of all its spills; site last heard: ${formatAge(state, state.sites[spill.site].heard_s)}`,
+        ),
       ),
     ]);
   }

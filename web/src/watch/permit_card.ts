@@ -32,11 +32,22 @@ interface SiteRow {
   permit: string;
 }
 
+/** The modes in which the permit does not decide what the site does. */
+const MODE_EXPLANATIONS = new Map(
+  Object.entries({
+    override: "An operator's override holds equipment here, whatever the permit.",
+    lockout: "A lockout holds equipment here, whatever the permit.",
+    fallback: "It has no data from downstream, so the permit alone does not let it store water.",
+    shadow: "It is in shadow mode, so it moves nothing and stores nothing, whatever the permit.",
+    safety: "The PLC runs its equipment, whatever the permit.",
+  }),
+);
+
 function describePlan(plan: StoragePlan): string {
   const totals = listStorageTotals(plan).map(
     ({ label, count, volume }) => `${label}, ${count} with ${volume}`,
   );
-  return `Storing water: ${totals.join("; ")}. ${describeGaugeGains(plan)}`;
+  return `Capacity to store water: ${totals.join("; ")}. ${describeGaugeGains(plan)}`;
 }
 
 export class PermitCard {
@@ -98,6 +109,7 @@ export class PermitCard {
     const storage = this.storage[site];
     const permit = this.getPermit(state, site);
     const { permit: loggedPermit, permit_logged_s } = state.sites[site];
+    const explanation = MODE_EXPLANATIONS.get(state.sites[site].mode) ?? explainPermit(permit);
     const logged = `logged ${formatAge(state, permit_logged_s)}`;
     const age = !loggedPermit
       ? []
@@ -106,7 +118,7 @@ export class PermitCard {
         : [" was ", createBadge(loggedPermit), `, ${logged}`];
     return [
       ...(permit
-        ? [["Rain permit", createDiv("", createBadge(permit), ...age, createNote(explainPermit(permit)))]]
+        ? [["Rain permit", createDiv("", createBadge(permit), ...age, createNote(explanation))]]
         : []),
       ...(storage ? listStorageRows(storage) : []),
     ];

@@ -37,7 +37,7 @@ export function createSpillTable(selection: Selection): SortableTable<SpillRow> 
       },
       { title: "To", createCell: getDestination, getSortKey: getDestination },
       {
-        title: "m³",
+        title: "All its spills, m³",
         createCell: (row) =>
           formatSpillTotal(row.state, row) +
           describeLevelSpills(row) +
