@@ -1,6 +1,6 @@
 # A site that `apply` adds or renames at an unmetered overflow never detects a spill (TT2)
 
-**Status.** Open.
+**Status.** Fixed; see [spill-witnesses](spill-witnesses.md).
 
 **Found by** a tester, at c8044460. Severity: high to medium. Source paths are under `src/`.
 

@@ -9,9 +9,9 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | CL2, CL3, CL4, CL5, CL7, CL11, CL12, CN16, TC8, TT1 | open | script |
 | CL6, CL8, CL9, CL10, CN12, ST8, ST10, TC4, TC9, TC13 | open | script |
 | CN21, LM2, LM6, LM9, OR2, OR4, OR6, TC10, TL3, TL4, TL7, TL11 | open | script |
-| LH2, LH11, LM3, LM5, MT3, MT5, MT10, TC14, TT11 | open | script |
-| CN2, CN3, CN13, MP1, MP6, MT1, MT6, MT8, MT9, MT11, R3, S3, TT2, TT3, TT6, TT7 | open | script |
-| CN5, CN6, CN7, CN8, CN9, CN10, CN14, CN15, CN17, CN18, CN20, CN22, DB1, DB2, DB3, LM4, S4, S5, S6, S7, TL5, TL9, TL10, TL12 | open | script |
+| LH2, LH11, LM3, LM5, MT3, MT5, TC14, TT11 | open | script |
+| MP1, MP6, MT1, MT6, TT3, TT6, TT7 | open | script |
+| CN17, DB1, DB2, DB3, LM4, S7, TL5, TL10 | open | script |
 | CN1, CN19, KL4, KL5, KL6, MT2, R2, S1, TL8 | open | script |
 | LM8, MT7, ST1, ST2, ST3, ST4, ST5, ST6, ST7, ST9, ST11, ST12, TT4, TT5, TT8, TT9, TT10 | open | script |
 | CT2 | open | `test_known_harm`, `test_known_harm_of_a_delayed_step` |
@@ -38,10 +38,10 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | CT16, CT25, FD4, FD5, PF1, PF2, PF3, PF6, PF7, PF8 | open | **no test** |
 | OR1, OR3, OR5, OR9, OR10, OR11, OR12, OR13, OR14, OR15 | open | **no test** |
 | FD6, LH1, LH3, LH4, LH5, LH7, LH8, LH9, LH10, LH12, MP8 | open | **no test** |
-| FL2, MP2, MP3, MP4, MP5, MP7, PG2, PG3, PG4, R4 | open | **no test** |
-| DB4, DB5, DB6, DB7, PG5, PG6, PG10, PG11, PG12, PG13, PG14, R7 | open | **no test** |
+| FL2, MP3, MP4, MP5, MP7 | open | **no test** |
+| DB4, DB5, DB6, DB7, PG11, PG13, PG14, R7 | open | **no test** |
 | KL7, KL8, KL9, KL10, R5, R6 | open | **no test** |
-| CU3, CU5, CU6, FD3, PG1, PG7, PG8, PG9, PG15, PG16, SI1, SI2, SI3, SI4, SI5, SI6, SI7, SI9, SI12 | open | **no test** |
+| CU3, CU5, CU6, FD3, PG1, PG7, PG8, PG9, PG15, SI1, SI2, SI3, SI4, SI5, SI6, SI7, SI9, SI12 | open | **no test** |
 | CU4, FL3, FL4, FL5, FL6, FL7, FL8, MP9, PF9, SI11, WC1, WC2, WC3, WC4, WC5, WC6, WC7, WC8, WC9, WC10, WC11, WC12, WC13, WC14, WC15, WC16, WC17, WC18, WC19, WC20, WC21, WC22, WC23, WC24, WC25 | open | **no test** |
 | what the fixes of LS4, CN4 and TC3 leave | open | **no test** |
 | FL1 | fixed | [chance-failures](chance-failures.md) |
@@ -80,3 +80,9 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | TL1, TL2 | fixed | [store-choice](store-choice.md) |
 | TC2 | fixed | [unwritable-page](unwritable-page.md) |
 | CT1 | fixed | [version-in-the-plc](version-in-the-plc.md) |
+| CN6, CN7, CN22, S4, S6 | fixed | [alert-identity](alert-identity.md) |
+| MT8, MT9, MT10, MT11, MP2 | fixed | [boot-clock-leads](boot-clock-leads.md) |
+| S3, S5, CN20, R3, R4, PG2 | fixed | [undated-water](undated-water.md) |
+| CN2, CN3, CN5, CN8, CN9, CN10, CN14, CN15, CN18, TL9, TL12, TT2 | fixed | [spill-witnesses](spill-witnesses.md) |
+| CN13 | fixed | [rain-blips](rain-blips.md) |
+| PG3, PG4, PG5, PG6, PG10, PG12, PG16 | fixed | [return-page-statements](return-page-statements.md) |

@@ -1,6 +1,6 @@
 # A site whose date is over 30 minutes behind has an unknown outfall for good (TL9)
 
-**Status.** Open.
+**Status.** Fixed; see [spill-witnesses](spill-witnesses.md).
 
 **Found by** a tester, at c8044460. Severity: low. Source paths are under `src/`.
 
