@@ -5,7 +5,7 @@ import os
 import signal
 
 import pytest
-from conftest import PROGRAM, SITE_COUNT, assert_promises_kept, read_csv, run_program, wait_until
+from conftest import PROGRAM, SITE_COUNT, TIMEOUT_S, assert_promises_kept, read_csv, run_program, wait_until
 
 
 def test_storm_keeps_p1_to_p4_and_agrees_with_the_simulator(workspace):
@@ -50,6 +50,13 @@ def test_machine_that_cannot_keep_up_says_so_and_keeps_p1_to_p4(workspace):
     assert "cannot keep up" in launcher.read_output()
     assert all(promise["violation_count"] == 0 for promise in summary["promises"].values())
     assert summary["log"]["undrained_sites"] == []
+
+
+@pytest.mark.xfail(strict=False, reason="README.md, Known issues")
+def test_machine_that_cannot_keep_up_with_modbus_does_not_call_p2_broken(workspace):
+    launcher = workspace.launch("--io", "modbus", "--wait-s", 5, speed=100_000, duration_h=1)
+    launcher.process.wait(TIMEOUT_S)
+    assert launcher.read_summary()["promises"]["P2"]["violation_count"] == 0
 
 
 @pytest.mark.parametrize("signal_number, expected_status",

@@ -28,6 +28,17 @@ bool is_next_record_unreadable(const EventLog& log, RecordKey key) {
   return !log.read_next(cursor) && log.has_read_failed(cursor);
 }
 
+// Adds `first_record`, which `next` follows, and as many of those from `read_record` as fit. Returns the
+// point after the last that was added.
+LogCursor fill_batch(RecordBatchWriter& batch, const Record& first_record, LogCursor next,
+                     const auto& read_record) {
+  LogCursor end = next;
+  for (std::optional record = first_record; record && batch.add_record(*record); record = read_record(next)) {
+    end = next;
+  }
+  return end;
+}
+
 }  // namespace
 
 void LogExporter::export_records(Spool& spool, bool is_urgent) {
@@ -69,10 +80,8 @@ bool LogExporter::export_batch(Spool& spool, bool is_urgent) {
     return false;
   }
   RecordBatchWriter batch(site_, buffer);
-  LogCursor batch_end = cursor_;
-  for (; record && batch.add_record(*record); record = log_.read_next(next)) {
-    batch_end = next;
-  }
+  const LogCursor batch_end =
+      fill_batch(batch, *record, next, [this](LogCursor& from) { return log_.read_next(from); });
   if (!append_item(spool, buffer, batch.finish(is_urgent).size())) {
     return false;
   }
@@ -88,17 +97,15 @@ bool LogExporter::export_hidden_records(int64_t now_ms, Spool& spool) {
   const uint32_t first_item_count = item_count_;
   for (LogCursor& cursor = log_.get_hidden_cursor(); spool.get_free_count() >= 2;) {
     LogCursor next = cursor;
-    std::optional<Record> record = log_.read_hidden_record(next);
+    const std::optional<Record> record = log_.read_hidden_record(next);
     if (!record) {
       cursor = next;
       break;
     }
     ItemBuffer buffer;
     RecordBatchWriter batch(site_, buffer);
-    LogCursor batch_end = cursor;
-    for (; record && batch.add_record(*record); record = log_.read_hidden_record(next)) {
-      batch_end = next;
-    }
+    const LogCursor batch_end =
+        fill_batch(batch, *record, next, [this](LogCursor& from) { return log_.read_hidden_record(from); });
     if (!append_item(spool, buffer, batch.finish(false).size())) {
       break;
     }
