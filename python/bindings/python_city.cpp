@@ -110,7 +110,10 @@ void bind_city(py::module_& module) {
                              [](const PythonCity& self) { return self.city.model.options.duration_s; })
       .def("list_input_paths", [](const PythonCity& self) { return list_input_paths(self.city.scenario); })
       .def("compute_input_checksum",
-           [](const PythonCity& self) { return compute_input_checksum(self.city.scenario); })
+           [](const PythonCity& self) {
+             return uint64_t{compute_forcing_checksum(self.city.model)} << 32 |
+                    compute_input_checksum(self.city.scenario);
+           })
       .def("format_sites_csv", [](const PythonCity& self) { return format_sites_csv(self.city); })
       .def("require_treatment", [](const PythonCity& self) { require_treatment(self.city); })
       .def("list_rain", list_rain)

@@ -31,6 +31,7 @@ py::tuple run_worker_segment(const PythonCity& city, const std::string& segment_
 void bind_study(py::module_& module) {
   module.def("describe_study_inputs",
              [](const PythonCity& city) { return describe_study_inputs(city.city).dump(); });
+  module.def("resolve_record_weather", [](PythonCity& city) { resolve_record_weather(city.city); });
   module.def("run_segment", run_worker_segment);
 }
 

@@ -19,6 +19,9 @@ def require_matching_run(name: str, summaries_json: str, policy: str, extra_s: f
 def describe_study_inputs(city: City) -> str:
     """JSON that identifies the contents of the city's files."""
 
+def resolve_record_weather(city: City) -> None:
+    """Finds the storms of the whole record, which `run_segment` then gives to each segment."""
+
 def run_segment(city: City, segment_json: str, hydrology_state: bytes, water_state: bytes) -> tuple[str, bytes]:
     """Runs one segment of `stormmesh study`. Returns its result as JSON, and its final water."""
 

@@ -16,6 +16,7 @@ def load_commissioned_city(study_json: str) -> _core.City:
         raise _core.InputError(
             f"{study['scenario']}: a worker's copy of it, or of a file that it names, differs")
     city.commission()
+    _core.resolve_record_weather(city)
     return city
 
 

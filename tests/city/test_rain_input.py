@@ -197,6 +197,21 @@ def test_a_period_that_a_record_does_not_cover_is_refused(rows: list[tuple[int, 
     assert read_depth_mm(cause) == expected_mm
 
 
+@pytest.mark.parametrize("unit", ["mm", "in", "mm/h"])
+def test_an_outage_is_refused_whatever_the_unit_and_the_hold(unit: str) -> None:
+    keys = f'duration_h = 240\nrain_unit = "{unit}"\nrain_hold_s = 3600\n'
+    write_rain_csv(list_hourly_rows([0, 1, 2, 7, 8, 9]), keys)
+    assert "lists dry weather, but has no row in the 4.042 days" in read_refusal()
+    write_rain_csv(list_hourly_rows(range(10)), keys)
+    assert read_depth_mm() == (127 if unit == "in" else 5)
+
+
+def test_the_warning_covers_every_outage_and_the_early_end() -> None:
+    write_rain_csv(list_hourly_rows([0, 1, 2, 4, 5, 9]), f"duration_h = 960\n{DRY}")
+    assert re.search("in the 1.042 days .* its 2 such gaps cover 4.083 days .* covers .* to 2024-06-10T23",
+                     run_program("check", "city.toml"))
+
+
 @pytest.mark.parametrize("dry_days, is_refused", [
     (range(100, 150), True), (range(100, 120), False), ([*range(100, 190), *range(465, 550)], False)],
     ids=["outage", "drought", "dry_seasons"])

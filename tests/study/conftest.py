@@ -3,6 +3,7 @@ import csv
 import json
 import os
 import subprocess
+import time
 from pathlib import Path
 
 PROGRAM = os.environ["STORMMESH_PROGRAM"]
@@ -82,6 +83,14 @@ def run_study(scenario, directory, *options):
 def run_unbroken(scenario, directory, policy, seed=1):
     run_program("run", scenario, "--out", directory, "--policy", policy, "--threads", 1, "--seed", seed)
     return json.loads((directory / "summary.json").read_text())
+
+
+def wait_until(condition):
+    deadline_s = time.monotonic() + 300
+    while not (result := condition()):
+        assert time.monotonic() < deadline_s
+        time.sleep(0.002)
+    return result
 
 
 def read_rows(path):

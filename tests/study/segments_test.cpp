@@ -18,7 +18,7 @@ using ::testing::IsEmpty;
 using ::testing::Pair;
 
 constexpr int64_t kM3Ml = 1'000'000;
-constexpr CutTolerance kTolerance{.inflow_fraction = 0.004, .pump_phase_ml = 6 * kM3Ml};
+constexpr CutTolerance kTolerance{.fraction = 0.004, .pump_phase_ml = 6 * kM3Ml};
 constexpr std::array<int64_t, 6> kCutTimesMs{
     0, kSegmentHourMs, 2 * kSegmentHourMs, 3 * kSegmentHourMs, 4 * kSegmentHourMs, 5 * kSegmentHourMs};
 
@@ -28,7 +28,7 @@ Segment make_segment(int64_t start_h, int64_t end_h) {
 
 // It starts empty, and its first storm allows a mismatch of 10 m3.
 SegmentResult make_result(int64_t final_storage_m3) {
-  return {.final_state = {final_storage_m3 * kM3Ml}, .first_storm_inflow_ml = 1000 * kM3Ml};
+  return {.final_state = {final_storage_m3 * kM3Ml}, .first_day_inflow_ml = 1000 * kM3Ml};
 }
 
 SegmentPlan plan_mesh(const SegmentResults& results) {
@@ -49,8 +49,8 @@ TEST(SegmentPlan, AGateThatARuleHasLatchedJoinsTheCut) {
   SegmentResults results;
   for (int64_t start_h = 0; start_h < 5; ++start_h) {
     SegmentResult& result = results[make_segment(start_h, start_h + 1)] = make_result(0);
-    result.initial_state.ruled_settings = {1};
-    result.final_state.ruled_settings = {start_h == 3 ? 0 : 0.9F};
+    result.initial_state.settings = {1};
+    result.final_state.settings = {start_h == 3 ? 0 : 0.9F};
     result.final_state.setting_tolerances = {0.25F};
   }
   EXPECT_THAT(plan_mesh(results).missing_segments,
@@ -79,6 +79,34 @@ TEST(SegmentPlan, TheOrderOfResultsChangesNeitherThePlanNorTheWork) {
     EXPECT_EQ(results.at(plan.segments.back()).final_state.storage_ml, 50 * kM3Ml);
     EXPECT_EQ(results.size(), 5 + 4);
   }
+}
+
+TEST(SegmentPlan, WithoutAToleranceEachSegmentRunsOnceAfterItsPredecessor) {
+  SegmentResults results;
+  std::string source_name;
+  for (int64_t start_h = 0; start_h < 5; ++start_h) {
+    Segment segment = make_segment(start_h, start_h + 1);
+    segment.source_name = std::exchange(source_name, "");
+    EXPECT_THAT(plan_segments(Policy::kMesh, kCutTimesMs, results, {}).missing_segments,
+                ElementsAre(segment));
+    results[segment] = make_result(0);
+    source_name = segment.format_name();
+  }
+  EXPECT_THAT(plan_segments(Policy::kMesh, kCutTimesMs, results, {}).missing_segments, IsEmpty());
+}
+
+TEST(CutState, EachVolumeHasItsOwnTolerance) {
+  // A wet well that cycles through 50 m3, a tank that ranged over 200 m3, and a lagoon that gained 3 m3.
+  const CutState final_state{.volumes_l = {60'000, 100'000, 9'003'000},
+                             .ranges_l = {80'000, 200'000, 3'000},
+                             .cycle_volumes_l = {50'000, 0, 0}};
+  const auto is_close = [&](std::vector<int64_t> volumes_l) {
+    return are_states_close(final_state, {.volumes_l = std::move(volumes_l)}, 1'000'000 * kM3Ml, kTolerance);
+  };
+  EXPECT_TRUE(is_close({10'000, 99'500, 9'003'000}));
+  EXPECT_FALSE(is_close({5'000, 100'000, 9'003'000}));
+  EXPECT_FALSE(is_close({60'000, 97'000, 9'003'000}));
+  EXPECT_FALSE(is_close({60'000, 100'000, 9'000'000}));
 }
 
 TEST(HydrologyPass, ThreadsChangeNoFlowInTheStormAfterACut) {

@@ -2,6 +2,7 @@
 import json
 import statistics
 from pathlib import Path
+from typing import Any
 
 import pytest
 from conftest import (MODEL, SHOWERS, read_rows, run_program, run_study, run_unbroken, write_scenario)
@@ -25,6 +26,11 @@ TANK SLOW 10
 """
 
 
+def run_parallel_study(scenario: Path, directory: Path) -> Any:
+    """With the tolerance of a large city. By default, `passive` would join every cut of these small ones."""
+    return run_study(scenario, directory, "--cut-tolerance-percent", 0.5)
+
+
 def assert_mesh_is_within_scatter(scenario: Path, tmp_path: Path) -> None:
     """One run scatters by 1.2% with its seed, so 2% is three standard errors between two means of six."""
     studies = [run_study(scenario, tmp_path / f"study-{seed}", "--seed", seed) for seed in range(1, 7)]
@@ -44,7 +50,7 @@ def assert_matches_passive_run(study, scenario, tmp_path, tolerance):
 
 def test_years_counts_and_storms_are_those_of_unbroken_runs(tmp_path):
     scenario = write_scenario(tmp_path)
-    study = run_study(scenario, tmp_path / "out")
+    study = run_parallel_study(scenario, tmp_path / "out")
     assert_mesh_is_within_scatter(scenario, tmp_path)
     summary = assert_matches_passive_run(study, scenario, tmp_path, 1e-4)
     rows = read_rows(tmp_path / "out/annual.csv")
@@ -69,7 +75,7 @@ def test_years_counts_and_storms_are_those_of_unbroken_runs(tmp_path):
 def test_two_spills_in_one_block_count_once_across_a_cut(tmp_path):
     """The block from 16 h to 40 h holds the spills at 17 h and 37 h."""
     scenario = write_scenario(tmp_path, showers=[(4, 15), (17, 15), (37, 15)], duration_h=60)
-    passive = run_study(scenario, tmp_path / "out")["policies"]["passive"]
+    passive = run_parallel_study(scenario, tmp_path / "out")["policies"]["passive"]
     assert (tmp_path / "out/segments/results/passive-0-36.json").exists() and passive["cuts"]["count"] > 0
     assert {row["outfall"]: row["count_12_24"] for row in passive["annual"]}["RIVER"] == 2
 
@@ -87,7 +93,7 @@ def test_each_segment_balances_and_the_cuts_account_for_the_rest(tmp_path):
 def test_segments_are_joined_where_a_tank_has_not_drained(tmp_path):
     scenario = write_scenario(tmp_path, SLOW_MODEL)
     unjoined = run_study(scenario, tmp_path / "out", "--cut-tolerance-percent", 100)["policies"]["passive"]
-    study = run_study(scenario, tmp_path / "out")
+    study = run_parallel_study(scenario, tmp_path / "out")
     summary = assert_matches_passive_run(study, scenario, tmp_path, 0.002)
     assert study["policies"]["passive"]["cuts"]["joined_count"] > unjoined["cuts"]["joined_count"]
     assert unjoined["water"]["river_spill_ml"] < 0.95 * summary["water"]["river_spill_ml"]
@@ -96,7 +102,7 @@ def test_segments_are_joined_where_a_tank_has_not_drained(tmp_path):
 def test_a_gate_that_a_rule_has_latched_stays_so_across_cuts(tmp_path):
     rule = "[CONTROLS]\nRULE LATCH\nIF NODE TANK DEPTH > 1\nTHEN ORIFICE THROTTLE SETTING = 0.5\n"
     scenario = write_scenario(tmp_path, MODEL + rule)
-    study = run_study(scenario, tmp_path / "out")
+    study = run_parallel_study(scenario, tmp_path / "out")
     assert study["policies"]["passive"]["cuts"]["joined_count"] >= 5
     assert_matches_passive_run(study, scenario, tmp_path, 1e-3)
 
@@ -120,15 +126,42 @@ def test_a_rule_keeps_its_history_across_cuts(tmp_path: Path, name: str) -> None
     tables = f"{STORM_PUMP}DAYS CONTROL 0 1 4 1 5 0.3 13 0.3\n[CONTROLS]\n{RULES_WITH_MEMORY[name]}\n"
     scenario = write_scenario(tmp_path, MODEL + tables + "[OUTFALLS]\nWORKS 6 FREE\n")
     scenario.write_text(scenario.read_text().replace('"PLANT"', '"PLANT", "WORKS"'))
-    assert_matches_passive_run(run_study(scenario, tmp_path / "out"), scenario, tmp_path, 1e-3)
+    assert_matches_passive_run(run_parallel_study(scenario, tmp_path / "out"), scenario, tmp_path, 1e-3)
 
 
 @pytest.mark.parametrize("model", [SNOW_MODEL, RDII_MODEL], ids=["snow", "rdii"])
 def test_hydrology_continues_across_cuts(tmp_path, model):
     scenario = write_scenario(tmp_path, model)
-    study = run_study(scenario, tmp_path / "out")
+    study = run_parallel_study(scenario, tmp_path / "out")
     assert study["policies"]["passive"]["cuts"]["count"] >= 5
     assert_matches_passive_run(study, scenario, tmp_path, 1e-3)
+
+
+def test_a_dry_segment_of_a_model_with_an_inflow_series_has_dry_weather(tmp_path: Path) -> None:
+    model = MODEL + "[INFLOWS]\nCHAMBER FLOW TRADE FLOW 1 1\n[TIMESERIES]\nTRADE 0 0.004\nTRADE 400 0.004\n"
+    scenario = write_scenario(tmp_path, model, showers=[(20, 25), (280, 25)])
+    control = run_parallel_study(scenario, tmp_path / "out")["policies"]["passive"]["control"]
+    expected_ml = run_unbroken(scenario, tmp_path / "passive", "passive")["control"]["wet_weather_inflow_ml"]
+    assert control["wet_weather_inflow_ml"] == pytest.approx(expected_ml, rel=1e-6)
+
+
+@pytest.mark.parametrize("showers, expected_text", [
+    ([(4, 10)], ", 1 storm\n"), ([(20, 10), (50, 10)], ", 2 storms\n"), ([(20, 0)], ", 0 storms\n")])
+def test_a_dry_start_is_no_storm(tmp_path: Path, showers: list[tuple[int, int]], expected_text: str) -> None:
+    scenario = write_scenario(tmp_path, showers=showers, duration_h=60)
+    assert expected_text in run_program("study", scenario, "--out", tmp_path / "out", "--jobs", 2)
+
+
+def test_a_coarse_gauge_and_missing_rain_are_reported(tmp_path: Path) -> None:
+    model = MODEL + ("[RAINGAGES]\nHOURLY INTENSITY 1:00 1 TIMESERIES DRY\n[SUBCATCHMENTS]\n"
+                     "ROOF HOURLY TANK 1 100 100 1 0\n[SUBAREAS]\nROOF 0.012 0.1 1 2 25 OUTLET\n")
+    scenario = write_scenario(tmp_path, model, duration_h=6)
+    scenario.write_text(scenario.read_text().replace('"none"', '"dry"'))
+    rows = [f"{minute},{1 + minute % 7},{1 + minute // 60}\n" for minute in range(180)]
+    (tmp_path / "rain.csv").write_text("minute,GAUGE,HOURLY\n" + "".join(rows) + "180,NaN,0\n181,0,0\n")
+    rain = run_parallel_study(scenario, tmp_path / "out")["rain"]
+    assert (rain["years"][0]["step_s"], rain["years"][0]["is_coarse"]) == (3600, True)
+    assert ["marked as missing" in warning for warning in rain["warnings"]] == [True]
 
 
 def test_faults_and_orders_keep_their_times_and_are_never_cut(tmp_path):
@@ -137,7 +170,7 @@ def test_faults_and_orders_keep_their_times_and_are_never_cut(tmp_path):
               f"duration_s = {3600 * 40}\n" + order.format("lockout", 3600 * 80) +
               order.format("release", 3600 * 170))
     scenario = write_scenario(tmp_path, tables=tables)
-    run_study(scenario, tmp_path / "out")
+    run_parallel_study(scenario, tmp_path / "out")
     starts_h = [int(path.name.split("-")[1]) for path in tmp_path.glob("out/segments/results/*.json")]
     assert len(starts_h) > 4 and not any(80 <= hour <= 182 or 200 <= hour <= 252 for hour in starts_h)
     assert_mesh_is_within_scatter(scenario, tmp_path)
@@ -145,14 +178,14 @@ def test_faults_and_orders_keep_their_times_and_are_never_cut(tmp_path):
 
 def test_water_that_is_held_at_the_end_is_judged_after_it_has_drained(tmp_path):
     scenario = write_scenario(tmp_path, showers=[*SHOWERS[:3], (98, 12)], duration_h=99.5)
-    storage = run_study(scenario, tmp_path / "out")["harm"]["checks"][-1]
+    storage = run_parallel_study(scenario, tmp_path / "out")["harm"]["checks"][-1]
     assert storage["status"] == "none" and "72 h longer" in storage["text"]
 
 
 def test_a_city_without_a_controlled_actuator_is_simulated_once(tmp_path):
     scenario = write_scenario(tmp_path)
     (tmp_path / "sites.csv").write_text("node,actuators,max_depth_m\nTANK,,2.4\n")
-    study = run_study(scenario, tmp_path / "out")
+    study = run_parallel_study(scenario, tmp_path / "out")
     assert not study["has_control"] and study["policies"]["mesh"] == study["policies"]["passive"]
     assert not list((tmp_path / "out/segments/results").glob("mesh*"))
 

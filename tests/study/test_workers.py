@@ -6,12 +6,11 @@ import re
 import signal
 import subprocess
 import sys
-import time
 from pathlib import Path
 
 import pytest
 from conftest import (MODEL, PROGRAM, SHORT_SEGMENTS, make_command, read_outputs, run_program, run_study,
-                      write_scenario)
+                      wait_until, write_scenario)
 
 PACKAGE_DIRECTORY = Path(PROGRAM).parents[1] / "python"
 LOOPBACK_GUARD_DIRECTORY = Path(__file__).parents[1] / "python/loopback_only"
@@ -41,14 +40,6 @@ def start_process(command, **options):
 
 def start_study(scenario, directory, *options):
     return start_process(make_command("study", scenario, "--out", directory, *SHORT_SEGMENTS, *options))
-
-
-def wait_until(condition):
-    deadline_s = time.monotonic() + 300
-    while not (result := condition()):
-        assert time.monotonic() < deadline_s
-        time.sleep(0.002)
-    return result
 
 
 def list_results(directory):
@@ -90,6 +81,28 @@ def test_a_killed_study_resumes_and_replaces_a_damaged_result(scenario, expected
     assert "Resuming" in run_program("study", scenario, "--out", tmp_path, "--jobs", 2, *SHORT_SEGMENTS)
     assert read_outputs(tmp_path) == expected_outputs
     assert [path.stat().st_ino for path in kept_paths] == inodes
+
+
+def flip_bit(path: Path, offset: int) -> None:
+    content = bytearray(path.read_bytes())
+    content[offset] ^= 1
+    path.write_bytes(content)
+
+
+def test_a_flipped_bit_in_a_stored_file_changes_no_result(scenario: Path, expected_outputs: list[bytes],
+                                                          tmp_path: Path) -> None:
+    with start_study(scenario, tmp_path, "--jobs", 1):
+        wait_until(lambda: len(list_results(tmp_path)) >= 3)
+    descriptor = os.open(tmp_path, os.O_RDONLY)
+    fcntl.flock(descriptor, fcntl.LOCK_EX)
+    os.close(descriptor)
+    result_path, *other_paths = list_results(tmp_path)
+    flip_bit(result_path, result_path.read_bytes().rindex(b'"treated_ml":') + len(b'"treated_ml":1'))
+    water_paths = [path.with_suffix(".water") for path in other_paths]
+    for path in [*water_paths, *tmp_path.glob("segments/work/*.bin")]:
+        flip_bit(path, 3)
+    run_program("study", scenario, "--out", tmp_path, "--jobs", 2, *SHORT_SEGMENTS)
+    assert read_outputs(tmp_path) == expected_outputs
 
 
 def test_the_segments_of_a_killed_and_a_frozen_worker_run_again(scenario, expected_outputs, tmp_path):

@@ -166,10 +166,15 @@ export interface ReportPermits {
   revocations: Revocations;
 }
 
-export interface StormOutcome {
+/** By node: the water that left over its rim, and the most that stood above it. */
+export interface StreetWater {
+  floods_ml: Record<string, number>;
+  peak_ponds_ml?: Record<string, number>;
+}
+
+export interface StormOutcome extends StreetWater {
   start_s: number;
   river_spill_ml: number;
-  floods_ml: Record<string, number>;
 }
 
 /** The sites of whose log or levels the store cannot prove all. */
@@ -228,6 +233,7 @@ export interface Summary {
     treated_ml: number;
     river_spill_ml: number;
     flood_ml: number;
+    peak_ponds_ml?: Record<string, number>;
     other_outflow_ml: number;
     initial_storage_ml: number;
     final_storage_ml: number;

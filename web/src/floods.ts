@@ -1,9 +1,21 @@
 // Street flooding by node and policy, for the report and the comparison.
+import type { StreetWater } from "./data";
 import { createCard, createNote } from "./dom";
 import { formatCount, formatM3 } from "./format";
 import { type NodeLinker, formatAsText } from "./links";
 import { SortableTable, type TableColumn } from "./sortable_table";
 import { formatTime } from "./time";
+
+/** The flooding of each node in ml, ponds included. */
+export function sumStreetWater(parts: StreetWater[]): Map<string, number> {
+  const volumesMl = new Map<string, number>();
+  for (const { floods_ml, peak_ponds_ml = {} } of parts) {
+    for (const [node, volumeMl] of [...Object.entries(floods_ml), ...Object.entries(peak_ponds_ml)]) {
+      volumesMl.set(node, (volumesMl.get(node) ?? 0) + volumeMl);
+    }
+  }
+  return volumesMl;
+}
 
 /** `volumesByPolicy` maps each policy to the flooding of its nodes in ml, by name. The first policy sets the order. */
 export function createFloodCard(

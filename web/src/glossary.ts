@@ -3,7 +3,8 @@ import { createDiv, createElement, createSection } from "./dom";
 
 const DEFINITIONS = {
   "River spill": "Sewage and rain that overflows to the river, untreated, at an outfall.",
-  "Street flooding": "Water that leaves the sewer at a manhole.",
+  "Street flooding":
+    "Water that leaves the sewer at a manhole, and each storm's peak of any pond above one. A pond drains back, so it is no part of the water balance or the total spill.",
   "Still stored":
     "Water in the sewer when the run ends, above what passive leaves. It has not spilled. A longer run shows whether it drains to treatment.",
   "Total spill":

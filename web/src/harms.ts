@@ -130,6 +130,11 @@ export function createHarmCards(entries: LabelledHarms[], linkNode: NodeLinker =
     rows.length > 0
       ? createTable("figures harms", ["Node", "Under", "Kind", "Value", "Passive", "Added"], rows)
       : createNote("No node floods, and no outfall spills, 0.5 m³ more. No outfall has a higher count."),
+    entries.some(({ harms }) => harms.worse_nodes?.length)
+      ? createNote(
+          "A node's volumes here are of only those storms in which it floods more. The table of street flooding sums all storms.",
+        )
+      : "",
   );
   card.id = "harms";
   return createDiv("grid halves", createVerdictCard(entries), card);

@@ -8,7 +8,6 @@ import os
 import re
 import sys
 import time
-import zlib
 from pathlib import Path
 
 from .. import _core
@@ -19,7 +18,7 @@ from .page import format_page
 from .results import (describe_scatter, describe_search, format_candidates_csv, format_gain, format_scenario,
                       tabulate_plans)
 from .search import Search
-from .trials import Study, add_gates, find_record_s
+from .trials import Study, add_gates
 
 STUDY_NAME = "study.json"
 OUTCOME_VERSION = 2  # Of the rows of outcomes.sqlite.
@@ -78,11 +77,8 @@ def claim_directory(directory: Path, study: Study, city: _core.City, replaces_ou
         raise InputError(f"{directory}: another command is still writing to it") from None
     except OSError as error:
         raise InputError(f"--out {directory}: {error.strerror}") from None
-    # The rain is included because a model may keep it in a file of its own.
-    rain = city.cut_time_window(0, find_record_s(city, None), 0).list_rain()
     identity = json.dumps({"siting_version": _core.VERSION, "outcome_version": OUTCOME_VERSION,
-                           **dataclasses.asdict(study),
-                           "rain_checksum": zlib.crc32(repr(rain).encode())})
+                           **dataclasses.asdict(study)})
     study_path = directory / STUDY_NAME
     earlier = study_path.read_text(errors="replace") if study_path.exists() else None
     paths = [path for path in directory.iterdir() if OUTPUT_NAMES.fullmatch(path.name)]

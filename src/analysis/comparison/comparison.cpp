@@ -11,6 +11,7 @@
 #include "analysis/comparison/comparison_metrics.h"
 #include "analysis/comparison/comparison_tables.h"
 #include "analysis/harm/baseline_runs.h"
+#include "analysis/harm/storm_pairs.h"
 #include "model/plant/warnings.h"
 #include "operations/page/page.h"
 #include "platform/support/input_error.h"
@@ -40,7 +41,23 @@ struct Storm {
   bool has_faults = false;
   bool has_orders = false;
   std::vector<fs::path> input_paths;
+  std::array<uint32_t, 2> checksums{};
 };
+
+std::array<uint32_t, 2> compute_checksums(const City& city) {
+  return {compute_input_checksum(city.scenario), compute_forcing_checksum(city.model)};
+}
+
+// Each job loads the files again, so that the cities of all storms need not fit in memory together.
+City reload_city(const Storm& storm, const CityOverrides& overrides) {
+  City city = load_city(storm.scenario_path, overrides);
+  if (compute_checksums(city) != storm.checksums) {
+    throw InputError(
+        fmt::format("{}, or a file that it names, changed during the comparison; repeat it with --force",
+                    storm.scenario_path.string()));
+  }
+  return city;
+}
 
 // Names are unique, because they name the directories of runs.
 std::vector<Storm> check_storms(const ComparisonOptions& options) {
@@ -60,7 +77,8 @@ std::vector<Storm> check_storms(const ComparisonOptions& options) {
       name = fmt::format("{}-{}", path.stem().string(), number);
     }
     storms.push_back({name, path, city.scenario.seed, !city.scenario.faults.empty(),
-                      !city.scenario.operator_events.empty(), list_input_paths(city.scenario)});
+                      !city.scenario.operator_events.empty(), list_input_paths(city.scenario),
+                      compute_checksums(city)});
   }
   return storms;
 }
@@ -107,6 +125,7 @@ void remove_earlier_comparison(const ComparisonOptions& options, const std::vect
 
 json convert_summary(const RunSummary& summary) {
   json result = json::parse(format_summary_json(summary));
+  result["water"]["street_ml"] = sum_street_ml(result);
   json& spills_ml = result["water"]["spill_outfalls_ml"] = json::object();
   for (const OutfallVolume& outfall : summary.outfalls) {
     if (is_spill(outfall.discharge)) {
@@ -221,7 +240,7 @@ class JobPlan {
                const std::function<json(const City&)>& compute, std::function<void(json)> store) {
     CityOverrides overrides = options_.overrides;
     overrides.seed = seed;
-    jobs_.push_back({std::move(name), [=] { return compute(load_city(storm.scenario_path, overrides)); }});
+    jobs_.push_back({std::move(name), [=] { return compute(reload_city(storm, overrides)); }});
     result_stores_.push_back(std::move(store));
   }
 

@@ -5,6 +5,7 @@
 #include <set>
 #include <utility>
 
+#include "analysis/harm/storm_pairs.h"
 #include "model/plant/plant_statistics.h"
 #include "simulation/audit/evidence_rows.h"
 
@@ -56,11 +57,12 @@ constexpr Metric kMetrics[] = {
     {"gate_move_count", FieldKind::kAmount, "/control/gate_move_count"},
     {"pump_start_count", FieldKind::kAmount, "/control/pump_start_count"},
     {"wet_weather_inflow_m3", FieldKind::kAmount, "/control/wet_weather_inflow_ml", kM3PerMl},
+    {"ponded_m3", FieldKind::kAmount, nullptr},
 };
 
 // The metrics that map assets to volumes, and their keys under "water" in a summary.
 constexpr std::pair<const char*, const char*> kAssetVolumes[] = {{"outfalls_m3", "spill_outfalls_ml"},
-                                                                 {"flooded_nodes_m3", "floods_ml"}};
+                                                                 {"flooded_nodes_m3", "street_ml"}};
 
 double get_value(const nlohmann::json& summary, const char* pointer) {
   return summary.value(nlohmann::json::json_pointer(pointer), 0.0);
@@ -75,6 +77,7 @@ Json measure_run(const nlohmann::json& summary, const nlohmann::json& passive, c
     run[metric.name] = metric.pointer == nullptr ? 0 : get_value(summary, metric.pointer) * metric.scale;
   }
   const double overflow_m3 = run["river_m3"].get<double>() + run["flood_m3"].get<double>();
+  run["ponded_m3"] = sum_ponded_ml(summary) * kM3PerMl;
   run["residual_m3"] = compute_excess_m3("/water/final_storage_ml");
   run["spill_m3"] = overflow_m3 + run["residual_m3"].get<double>();
   run["weighted_spill_m3"] = run["spill_m3"].get<double>() - run["river_m3"].get<double>() +

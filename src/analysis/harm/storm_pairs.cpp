@@ -29,6 +29,10 @@ StormPair read_pair(const json& run, const json& passive) {
           read_volumes(run), read_volumes(passive)};
 }
 
+json list_storm_volumes(const json& summary) {
+  return has_same_storms(summary, nullptr) ? summary["storms"] : json::array({summary.at("water")});
+}
+
 }  // namespace
 
 double StormVolumes::get_street_ml(const std::string& node) const {
@@ -53,6 +57,27 @@ std::vector<StormPair> pair_storms(const json& run, const json& passive) {
     pairs.push_back(read_pair(storm, passive.is_null() ? passive : passive["storms"][pairs.size()]));
   }
   return pairs;
+}
+
+std::map<std::string, double> sum_street_ml(const json& summary) {
+  std::map<std::string, double> sums_ml;
+  for (const json& storm : list_storm_volumes(summary)) {
+    const StormVolumes volumes = read_volumes(storm);
+    for (const auto& [node, volume_ml] : volumes.street_ml) {
+      sums_ml[node] += volume_ml;
+    }
+  }
+  return sums_ml;
+}
+
+double sum_ponded_ml(const json& summary) {
+  double sum_ml = 0;
+  for (const json& storm : list_storm_volumes(summary)) {
+    for (const json& volume_ml : storm.value("peak_ponds_ml", json::object())) {
+      sum_ml += volume_ml.get<double>();
+    }
+  }
+  return sum_ml;
 }
 
 double get_metric(const json& summary, const char* pointer) {

@@ -29,6 +29,11 @@ bool has_same_storms(const nlohmann::json& run, const nlohmann::json& passive);
 // Each storm, or the whole run as one unless has_same_storms(). A null `passive` has no spill or flooding.
 std::vector<StormPair> pair_storms(const nlohmann::json& run, const nlohmann::json& passive);
 
+// By node, StormVolumes::street_ml summed over the storms of `summary`.
+std::map<std::string, double> sum_street_ml(const nlohmann::json& summary);
+// The part of all those that ponded. It returns to the sewer, so `water.flood_ml` lacks it.
+double sum_ponded_ml(const nlohmann::json& summary);
+
 // The number at `pointer`, or 0 if `summary` is null. Throws InputError if it is missing.
 double get_metric(const nlohmann::json& summary, const char* pointer);
 

@@ -41,6 +41,7 @@ PageJson describe_case(const City& city, std::span<const ReplayOutcome> outcomes
       {"seed_river_spills_ml", describe_each(outcomes, get_spill_ml)},
       {"flood_ml",
        compute_mean(outcomes, [&](const ReplayOutcome& outcome) { return sum_outflows(outcome).flood_ml; })},
+      {"ponded_ml", compute_mean(outcomes, std::mem_fn(&ReplayOutcome::ponded_ml))},
       {"final_storage_ml", compute_mean(outcomes, std::mem_fn(&ReplayOutcome::final_storage_ml))}};
 }
 

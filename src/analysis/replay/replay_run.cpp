@@ -59,12 +59,23 @@ class SettingPlayer {
   uint32_t sequence_ = 0;
 };
 
+int64_t sum_pond_peaks_ml(const Plant& plant) {
+  int64_t sum_ml = 0;
+  for (const StormTotals& storm : plant.get_storm_meter().list_storms()) {
+    for (const NodeFlood& flood : storm.floods) {
+      sum_ml += flood.peak_pond_ml;
+    }
+  }
+  return sum_ml;
+}
+
 ReplayOutcome observe_period(const City& city, const Plant& plant, const auto& run_step, FrameGrid grid,
                              std::span<const LevelSample> samples) {
   while (plant.get_time_ms() < kReplayLeadMs) {
     run_step();
   }
   const std::span<const int64_t> outflows_ml = plant.get_hydraulics().get_node_outflows_ml();
+  const int64_t lead_ponded_ml = sum_pond_peaks_ml(plant);
   const NodeDepths depths_m = plant.get_hydraulics().get_node_depths_m();
   ReplayOutcome outcome{.outflows_ml = {outflows_ml.begin(), outflows_ml.end()},
                         .peak_depths_mm = std::vector<int32_t>(city.sites.size() * grid.frame_count)};
@@ -82,6 +93,7 @@ ReplayOutcome observe_period(const City& city, const Plant& plant, const auto& r
   }
   std::ranges::transform(plant.get_hydraulics().get_node_outflows_ml(), outcome.outflows_ml,
                          outcome.outflows_ml.begin(), std::minus());
+  outcome.ponded_ml = sum_pond_peaks_ml(plant) - lead_ponded_ml;
   outcome.final_storage_ml = plant.get_hydraulics().compute_ledger().storage_ml;
   return outcome;
 }

@@ -26,11 +26,12 @@ struct FrameGrid {
 // Of the period alone.
 struct ReplayOutcome {
   std::vector<int64_t> outflows_ml;  // By node.
+  int64_t ponded_ml = 0;             // The sum of each pond's peak in each storm.
   int64_t final_storage_ml = 0;
   std::vector<int32_t> peak_depths_mm;  // By FrameGrid::find_value_index() of the city's sites.
   std::vector<float> sampled_depths_m;  // For each of the `samples` that were asked for.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplayOutcome, outflows_ml, final_storage_ml, peak_depths_mm,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplayOutcome, outflows_ml, ponded_ml, final_storage_ml, peak_depths_mm,
                                    sampled_depths_m)
 
 // `city` starts kReplayLeadMs before the period. The `samples` ascend, and have the city's site indices. With

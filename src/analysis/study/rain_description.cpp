@@ -14,14 +14,11 @@ constexpr int64_t kMaxFineStepMs = kPeakDurationMs / 2;
 
 // A file may leave out the rows that repeat a value, so the step is the lowest decile of the wet rows'
 // durations. Returns 0 if there are none.
-int64_t estimate_step_ms(std::span<const std::vector<RainInterval>> gauges, int64_t start_ms,
-                         int64_t end_ms) {
+int64_t estimate_step_ms(const std::vector<RainInterval>& intervals, int64_t start_ms, int64_t end_ms) {
   std::vector<int64_t> durations_ms;
-  for (const std::vector<RainInterval>& intervals : gauges) {
-    for (auto interval = std::ranges::lower_bound(intervals, start_ms, {}, &RainInterval::start_ms);
-         interval != intervals.end() && interval->start_ms < end_ms; ++interval) {
-      durations_ms.push_back(interval->end_ms - interval->start_ms);
-    }
+  for (auto interval = std::ranges::lower_bound(intervals, start_ms, {}, &RainInterval::start_ms);
+       interval != intervals.end() && interval->start_ms < end_ms; ++interval) {
+    durations_ms.push_back(interval->end_ms - interval->start_ms);
   }
   if (durations_ms.empty()) {
     return 0;
@@ -56,12 +53,19 @@ void add_rain_description(const City& city, std::span<const StormPeriod> periods
   const RainRecord rain{.gauge_intervals = list_gauge_intervals(city.model)};
   const int64_t duration_ms = convert_to_ms(city.model.options.duration_s);
   PageJson& description = study["rain"] = {{"peak_duration_s", kPeakDurationMs / 1000},
-                                           {"max_fine_step_s", kMaxFineStepMs / 1000}};
+                                           {"max_fine_step_s", kMaxFineStepMs / 1000},
+                                           {"warnings", city.model.rain_warnings}};
+  const std::vector<std::string> gauge_users = list_gauge_users(city.model);
   const SpillMeter meter(city);
   int64_t start_ms = 0;
   for (const SpillMeter::CityYear& year : meter.get_years()) {
     const int64_t end_ms = std::min(year.end_ms, duration_ms);
-    const int64_t step_ms = estimate_step_ms(rain.gauge_intervals, start_ms, end_ms);
+    int64_t step_ms = 0;  // Of the coarsest gauge in use.
+    for (size_t gauge = 0; gauge < gauge_users.size(); ++gauge) {
+      if (!gauge_users[gauge].empty()) {
+        step_ms = std::max(step_ms, estimate_step_ms(rain.gauge_intervals[gauge], start_ms, end_ms));
+      }
+    }
     description["years"].push_back({{"year", year.year},
                                     {"duration_s", (end_ms - start_ms) / 1000},
                                     {"depth_mm", rain.compute_depth_mm(start_ms, end_ms)},

@@ -36,22 +36,15 @@ void add_street_water(const json& source, json& total) {
 
 json make_dry_streets() { return {{"floods_ml", json::object()}, {"peak_ponds_ml", json::object()}}; }
 
-// A segment's first storm starts at its cut. It is the record's storm that follows within kStormDrainMs, or
-// else the rest of the one before.
+// A segment's first storm is the rest of the record's storm that contains its cut.
 void add_storms(const Segment& segment, const json& storms, std::span<const StormPeriod> periods,
                 json& totals) {
   for (const json& storm : storms) {
     const int64_t start_ms = segment.start_ms + 1000 * storm.at("start_s").get<int64_t>();
-    const int64_t time_ms = start_ms == segment.start_ms ? start_ms + kStormDrainMs - 1 : start_ms;
-    const auto period =
-        std::ranges::upper_bound(periods, std::min(time_ms, segment.end_ms - 1), {}, &StormPeriod::start_ms) -
-        1;
-    json& total = totals[period - periods.begin()];
-    add_numbers(storm, {"river_spill_ml"}, total);
+    json& total =
+        totals[std::ranges::upper_bound(periods, start_ms, {}, &StormPeriod::start_ms) - 1 - periods.begin()];
+    add_numbers(storm, {"inflow_ml", "river_spill_ml"}, total);
     add_street_water(storm, total);
-    if (period->start_ms >= start_ms) {
-      add_numbers(storm, {"inflow_ml"}, total);
-    }
   }
 }
 

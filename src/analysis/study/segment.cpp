@@ -2,14 +2,13 @@
 
 #include <fmt/format.h>
 
-#include <limits>
 #include <map>
-#include <optional>
 
 #include "analysis/harm/baseline_runs.h"
 #include "analysis/siting/time_window.h"
 #include "analysis/study/record_cuts.h"
 #include "core/protocol/checksum.h"
+#include "model/plant/storm_periods.h"
 #include "simulation/simulator/simulation.h"
 
 namespace stormmesh {
@@ -31,54 +30,16 @@ std::vector<Event> shift_events(std::vector<Event> events, double Event::*time_s
   return events;
 }
 
-// Counts the changes of the settings that the model's rules make, to tell a latch from a cycle.
-class RuledLinkMonitor {
- public:
-  explicit RuledLinkMonitor(const Model& model) : model_(model) {
-    for (const ControlRule& rule : model.rules) {
-      for (const auto* actions : {&rule.then_actions, &rule.else_actions}) {
-        for (const RuleAction& action : *actions) {
-          histories_.try_emplace(action.link);
-        }
-      }
-    }
+// The periods that overlap `segment`, on its clock. The first is the rest of the one that contains its start.
+std::vector<StormPeriod> shift_storm_periods(std::span<const StormPeriod> periods, const Segment& segment) {
+  std::vector<StormPeriod> shifted;
+  for (auto period = std::ranges::upper_bound(periods, segment.start_ms, {}, &StormPeriod::start_ms) - 1;
+       period != periods.end() && period->start_ms < segment.end_ms; ++period) {
+    shifted.push_back({std::max<int64_t>(period->start_ms - segment.start_ms, 0),
+                       period->inflow_end_ms - segment.start_ms});
   }
-
-  void observe_settings(const Hydraulics& hydraulics) {
-    for (auto& [link, history] : histories_) {
-      const float setting = hydraulics.get_link_settings()[link];
-      history.change_count += history.setting.value_or(setting) != setting ? 1 : 0;
-      history.setting = setting;
-    }
-  }
-
-  CutState read_cut_state(const Hydraulics& hydraulics) const {
-    CutState state{hydraulics.compute_ledger().storage_ml};
-    for (const auto& [link, history] : histories_) {
-      const bool is_pump = model_.links[link].kind == LinkKind::kPump;
-      state.ruled_settings.push_back(hydraulics.get_link_settings()[link]);
-      state.setting_tolerances.push_back(history.change_count < 2 ? kLatchTolerance
-                                         : is_pump                ? kCycleTolerance
-                                                                  : kModulationTolerance);
-    }
-    return state;
-  }
-
- private:
-  static constexpr float kLatchTolerance = 0.01F;
-  // A rule that modulates a gate leaves it a little apart in any two runs.
-  static constexpr float kModulationTolerance = 0.25F;
-  // The state of a pump that cycles is a matter of phase.
-  static constexpr float kCycleTolerance = std::numeric_limits<float>::max();
-
-  struct History {
-    std::optional<float> setting;
-    int change_count = 0;
-  };
-
-  const Model& model_;
-  std::map<uint32_t, History> histories_;  // By link.
-};
+  return shifted;
+}
 
 // A 12/24 block is longer than the gaps that this closes, so the count of the joined discharges is the same.
 class DischargeJoiner {
@@ -116,8 +77,8 @@ void run_to_end(const City& city, int64_t start_ms, Simulation& simulation,
     }
   });
   const int64_t duration_ms = convert_to_ms(city.model.options.duration_s);
-  RuledLinkMonitor ruled_links(city.model);
-  result.initial_state = ruled_links.read_cut_state(simulation.get_plant().get_hydraulics());
+  CutStateMonitor monitor(city.model, simulation.get_plant().get_hydraulics());
+  result.initial_state = monitor.read_state();
   while (!simulation.is_finished()) {
     const int64_t period_start_ms = simulation.get_plant().get_time_ms();
     if (get_thread_count && period_start_ms % kThreadCountPeriodMs == 0) {
@@ -126,11 +87,12 @@ void run_to_end(const City& city, int64_t start_ms, Simulation& simulation,
     simulation.step();
     const Plant& plant = simulation.get_plant();
     meter.record_period(period_start_ms, std::min(plant.get_time_ms(), duration_ms), plant.get_hydraulics());
-    if (period_start_ms >= duration_ms - kSegmentWarmupMs) {
-      ruled_links.observe_settings(plant.get_hydraulics());
+    monitor.record_period(plant.get_time_ms());
+    if (plant.get_time_ms() == std::min(24 * kSegmentHourMs, duration_ms / kSegmentHourMs * kSegmentHourMs)) {
+      result.first_day_inflow_ml = plant.get_hydraulics().compute_ledger().inflow_ml;
     }
   }
-  result.final_state = ruled_links.read_cut_state(simulation.get_plant().get_hydraulics());
+  result.final_state = monitor.read_final_state();
 }
 
 }  // namespace
@@ -143,14 +105,22 @@ std::string Segment::format_name() const {
                      has_extra_drain ? "-drain" : "");
 }
 
+void resolve_record_weather(City& record) {
+  record.model.record_weather = {make_rain_record(record.model).has_value(),
+                                 list_storm_periods(record.model)};
+}
+
 City make_segment_city(const City& record, const Segment& segment, SegmentInputs inputs) {
   const int64_t duration_ms = segment.end_ms - segment.start_ms;
   City city = cut_time_window(record, segment.start_ms / 1000, (duration_ms + 999) / 1000,
                               segment.start_ms > 0 ? kSegmentWarmupMs / kSegmentHourMs : 0);
   city.model.options.duration_s = static_cast<double>(duration_ms) / 1000;
+  if (std::optional<RecordWeather>& weather = city.model.record_weather) {
+    weather->storm_periods = shift_storm_periods(weather->storm_periods, segment);
+  }
   if (segment.start_ms > 0) {
     city.inherited_state = {std::move(inputs.hydrology_state), -kSegmentWarmupMs,
-                            std::move(inputs.water_state)};
+                            std::move(inputs.water_state), segment.start_ms};
   }
   Scenario& scenario = city.scenario;
   scenario.faults = shift_events(record.scenario.faults, &Fault::start_s, segment);
@@ -165,8 +135,13 @@ SegmentOutputs run_segment(const City& record, std::shared_ptr<const Commissioni
                            const std::filesystem::path& run_directory,
                            const ThreadCountGetter& get_thread_count) {
   const City city = make_segment_city(record, segment, std::move(inputs));
+  // Orders need controllers under any policy, and commissioning must not see a segment's inherited state.
+  std::shared_ptr<const Commissioning> commissioning =
+      segment.policy == Policy::kMesh         ? std::move(mesh_commissioning)
+      : city.scenario.operator_events.empty() ? nullptr
+                                              : commission_for_policy(record, segment.policy);
   Simulation simulation(city, {.output_directory = run_directory, .policy = segment.policy},
-                        segment.policy == Policy::kMesh ? std::move(mesh_commissioning) : nullptr);
+                        std::move(commissioning));
   SegmentResult result;
   run_to_end(city, segment.start_ms, simulation, get_thread_count, result);
   const Plant& plant = simulation.get_plant();
@@ -180,7 +155,6 @@ SegmentOutputs run_segment(const City& record, std::shared_ptr<const Commissioni
   std::vector<std::byte> water_state = plant.get_hydraulics().save_state();
   const RunSummary summary = simulation.finish();
   result.summary = nlohmann::json::parse(format_summary_json(summary));
-  result.first_storm_inflow_ml = summary.storms.at(0).inflow_ml;
   result.has_passed_audit = summary.audit.has_passed();
   return {std::move(result), std::move(water_state)};
 }

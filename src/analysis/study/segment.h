@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "analysis/study/cut_state.h"
 #include "model/city/city.h"
 #include "model/commissioning/commissioning.h"
 #include "model/plant/spill_meter.h"
@@ -22,7 +23,7 @@ struct Segment {
   int64_t start_ms = 0;
   int64_t end_ms = 0;
   bool has_extra_drain = false;  // It continues for kExtraDrainHours without rain.
-  // The name of the segment whose final water it starts with, or empty to fill its pipes by a warm-up.
+  // The name of the segment whose final state it starts with, or empty to fill its pipes by a warm-up.
   std::string source_name;
 
   // As in "mesh-0-168", with the times in hours, and then a checksum of any `source_name`.
@@ -30,20 +31,12 @@ struct Segment {
   auto operator<=>(const Segment&) const = default;
 };
 
-// What must agree on both sides of a cut.
-struct CutState {
-  int64_t storage_ml = 0;
-  std::vector<float> ruled_settings;  // Of the links that the model's rules move, which may have latched.
-  // By how much each may differ after the cut. Only that of a final state counts.
-  std::vector<float> setting_tolerances;
-};
-
 // Times count from the start of the record, except in `summary`.
 struct SegmentResult {
   nlohmann::json summary;  // The run's summary.json.
   CutState initial_state;
   CutState final_state;
-  int64_t first_storm_inflow_ml = 0;  // Over 24 h, or the whole storm if that is longer.
+  int64_t first_day_inflow_ml = 0;
   std::vector<SpillMeter::OutfallYear> outfall_years;
   // In both lists, an outfall's discharges of one year are joined across gaps below kSpillEventGapMs.
   std::vector<SpillMeter::Discharge> discharges;
@@ -53,10 +46,9 @@ struct SegmentResult {
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Segment, policy, start_ms, end_ms, has_extra_drain, source_name)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CutState, storage_ml, ruled_settings, setting_tolerances)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpillMeter::OutfallYear, year, node, volume_ml, duration_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpillMeter::Discharge, year, node, start_ms, end_ms, volume_ml)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentResult, summary, initial_state, final_state, first_storm_inflow_ml,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentResult, summary, initial_state, final_state, first_day_inflow_ml,
                                    outfall_years, discharges, counted_discharges, start_counts,
                                    has_passed_audit)
 
@@ -69,6 +61,9 @@ struct SegmentOutputs {
   SegmentResult result;
   std::vector<std::byte> water_state;
 };
+
+// Sets Model::record_weather, which each segment of `record` then inherits.
+void resolve_record_weather(City& record);
 
 City make_segment_city(const City& record, const Segment& segment, SegmentInputs inputs);
 

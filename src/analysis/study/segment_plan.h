@@ -1,5 +1,5 @@
 // Which segments a study needs. Where two disagree at their cut, they are joined: the later one runs again,
-// from the water and the settings that the earlier one ended with.
+// from the whole state that the earlier one ended with.
 #pragma once
 
 #include <map>
@@ -22,17 +22,11 @@ inline int64_t compute_mismatch_ml(const SegmentResult& earlier, const SegmentRe
   return later.initial_state.storage_ml - earlier.final_state.storage_ml;
 }
 
-// A cut may have a mismatch of the sum of these two.
-struct CutTolerance {
-  double inflow_fraction = 0;  // Of the storm after it.
-  double pump_phase_ml = 0;
-};
+// The tolerance of `policy` if the user sets none.
+double choose_cut_tolerance_percent(const Model& model, Policy policy);
 
-// Pumps cycle for ever, so two runs differ by the phase of each wet well, and no further run would remove
-// that. The phases are independent: this is the root of the sum of the squares of the wells' cycle volumes.
-double compute_pump_phase_ml(const Model& model);
-
-// The final plan does not depend on the order in which `results` arrive.
+// If the fraction of `tolerance` is 0, every segment runs once, after the one before it. The final plan
+// does not depend on the order in which `results` arrive.
 SegmentPlan plan_segments(Policy policy, std::span<const int64_t> cut_times_ms, const SegmentResults& results,
                           CutTolerance tolerance);
 

@@ -17,6 +17,8 @@ constexpr int kMaxLossCount = 4;
 // them should take, or for the minimum.
 constexpr double kStallFactor = 5;
 constexpr double kMinStallTimeoutS = 10;
+// A policy whose only running segments stall never gets a rate, and takes this multiple of the other's.
+constexpr double kOtherPolicyFactor = 4;
 
 void record_loss(const std::string& loss, int& loss_count) {
   if (++loss_count == kMaxLossCount) {
@@ -59,7 +61,7 @@ void HydrologyWorker::run_pass() const {
     pass.restore_cut(cut_ms, read_file_bytes(directory_.get_hydrology_path(cut_ms)));
   }
   for (const int64_t cut_ms : cut_times_ms_.subspan(ready_index_ + 1)) {
-    replace_file_durably(directory_.get_hydrology_path(cut_ms), pass.advance_to_cut(cut_ms));
+    directory_.write_hydrology(cut_ms, pass.advance_to_cut(cut_ms));
   }
 }
 
@@ -76,8 +78,10 @@ void SegmentScheduler::run_segments(const SegmentLister& list_missing_segments,
                                     const std::function<void(double)>& observe_progress) {
   for (std::vector<Segment> missing = list_missing_segments(); !missing.empty();
        missing = list_missing_segments()) {
-    std::ranges::stable_sort(missing, std::greater(),
-                             [&](const Segment& segment) { return estimate_cost(segment); });
+    // The first segment and the joined ones may each start a serial chain, so they go first.
+    std::ranges::stable_sort(missing, std::greater(), [&](const Segment& segment) {
+      return std::pair(segment.start_ms == 0 || !segment.source_name.empty(), estimate_cost(segment));
+    });
     // Segments that wait for the hydrology pass count too, because other threads would delay that pass.
     executor_.set_unfinished_count(missing.size());
     const double finished_fraction = compute_finished_fraction(missing);
@@ -149,11 +153,13 @@ void SegmentScheduler::restart_stalled_jobs() {
   }
   double timeout_s = kMinStallTimeoutS;
   for (const auto& [job_id, job] : jobs_) {
-    const auto rate = max_s_per_cost_.find(job.segment.policy);
-    if (rate == max_s_per_cost_.end()) {
+    if (max_s_per_cost_.empty()) {
       return;
     }
-    timeout_s = std::max(timeout_s, kStallFactor * rate->second * estimate_cost(job.segment));
+    const auto rate = max_s_per_cost_.find(job.segment.policy);
+    const double s_per_cost =
+        rate != max_s_per_cost_.end() ? rate->second : kOtherPolicyFactor * max_s_per_cost_.begin()->second;
+    timeout_s = std::max(timeout_s, kStallFactor * s_per_cost * estimate_cost(job.segment));
   }
   timeout_s *= timeout_scale_;
   if (std::chrono::duration<double>(Clock::now() - progress_time_).count() < timeout_s) {

@@ -25,6 +25,7 @@ City load_checked_city(const StudyOptions& options) {
   read_control_tuning(city.scenario);
   make_hydraulics(city, PlantBackend::kNative, PlantUse::kControlled);  // Throws if it cannot run the model.
   print_warnings(list_input_warnings(city, PlantBackend::kNative));
+  resolve_record_weather(city);
   return city;
 }
 
@@ -35,7 +36,6 @@ class Study {
         city_(load_checked_city(options)),
         wet_weather_(find_wet_weather(city_.model)),
         cut_times_ms_(list_cut_times_ms(city_, wet_weather_, options.segment_h)),
-        cut_tolerance_{options.cut_tolerance_percent / 100, compute_pump_phase_ml(city_.model)},
         directory_(options.output_directory, city_, options.replaces_output),
         results_(directory_.read_results()),
         hydrology_(city_, cut_times_ms_, directory_, options.job_count) {}
@@ -58,6 +58,7 @@ class Study {
     const RecordTotals mesh =
         join_segments(city_, periods, plan_policy(controlled_policy_).segments, results_);
     PageJson study = describe_method();
+    study["storm_count"] = periods.size() - (has_dry_start(city_.model) ? 1 : 0);
     HarmVerdict verdict = judge_record({mesh.summary, passive.summary});
     verdict.is_yearly = false;  // Its text would otherwise list every outfall of every year.
     study["harm"] = verdict;
@@ -68,8 +69,13 @@ class Study {
   }
 
  private:
+  double get_cut_tolerance_percent(Policy policy) const {
+    return options_.cut_tolerance_percent.value_or(choose_cut_tolerance_percent(city_.model, policy));
+  }
+
   SegmentPlan plan_policy(Policy policy) const {
-    return plan_segments(policy, cut_times_ms_, results_, cut_tolerance_);
+    return plan_segments(policy, cut_times_ms_, results_,
+                         {get_cut_tolerance_percent(policy) / 100, pump_phase_ml_});
   }
 
   std::vector<Segment> list_missing_segments() const {
@@ -132,8 +138,8 @@ class Study {
             {"has_control", controlled_policy_ == Policy::kMesh},
             {"has_coupled_hydrology", has_coupled_hydrology(city_.model)},
             {"min_counted_flow_lps", kMinCountedFlowLps},
-            {"cut_tolerance_percent", options_.cut_tolerance_percent},
-            {"pump_phase_ml", cut_tolerance_.pump_phase_ml}};
+            {"cut_tolerance_percent", get_cut_tolerance_percent(controlled_policy_)},
+            {"pump_phase_ml", pump_phase_ml_}};
   }
 
   void write_files(const PageJson& study, const RecordTotals& passive, const RecordTotals& mesh) {
@@ -152,7 +158,7 @@ class Study {
   const City city_;
   const RainRecord wet_weather_;
   const std::vector<int64_t> cut_times_ms_;
-  const CutTolerance cut_tolerance_;
+  const double pump_phase_ml_ = compute_pump_phase_ml(city_.model);
   const StudyDirectory directory_;
   SegmentResults results_;
   HydrologyWorker hydrology_;

@@ -16,8 +16,7 @@ struct StudyOptions {
   std::filesystem::path output_directory;
   CityOverrides overrides;
   std::optional<double> segment_h;
-  // Of the inflow of the storm after a cut. The default is the limit on harm of that storm's river spill.
-  double cut_tolerance_percent = 0.5;
+  std::optional<double> cut_tolerance_percent;  // By default, see choose_cut_tolerance_percent().
   size_t job_count = 1;
   std::string scheduler_address;  // Of Dask; empty for this machine.
   bool replaces_output = false;

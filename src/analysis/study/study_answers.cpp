@@ -5,6 +5,7 @@
 #include <cmath>
 #include <set>
 
+#include "analysis/harm/storm_pairs.h"
 #include "analysis/harm/verdict.h"
 #include "analysis/study/equivalent_tanks.h"
 
@@ -16,6 +17,7 @@ constexpr double kMinFloodMl = 1e6;
 
 PageJson describe_policy(const RecordTotals& totals) {
   nlohmann::json water = totals.summary["water"];
+  water["ponded_ml"] = std::llround(sum_ponded_ml(totals.summary));
   water.erase("floods_ml");
   water.erase("peak_ponds_ml");
   nlohmann::json years = totals.summary["years"];
@@ -130,9 +132,9 @@ PageJson describe_study_answers(const City& city, const RecordTotals& passive, c
 std::string format_study_text(const PageJson& study) {
   const PageJson& passive = study["policies"]["passive"];
   const PageJson& mesh = study["policies"]["mesh"];
-  std::string text =
-      fmt::format("{:.1f} days, {} storms\n\n{:<36}{:>14}{:>14}\n",
-                  study["duration_s"].get<double>() / 86'400, study["storms"].size(), "", "passive", "mesh");
+  std::string text = fmt::format(
+      "{:.1f} days, {} storm{}\n\n{:<36}{:>14}{:>14}\n", study["duration_s"].get<double>() / 86'400,
+      study["storm_count"].get<int64_t>(), study["storm_count"] == 1 ? "" : "s", "", "passive", "mesh");
   const auto append_row = [&](std::string_view label, const auto& format_cell) {
     text += fmt::format("{:<36}{:>14}{:>14}\n", label, format_cell(passive), format_cell(mesh));
   };
@@ -142,7 +144,9 @@ std::string format_study_text(const PageJson& study) {
     });
   };
   append_volumes("river spill, m3", "/water/river_spill_ml");
-  append_volumes("street flooding, m3", "/water/flood_ml");
+  append_row("street flooding, m3", [](const PageJson& policy) {
+    return format_volume_m3(get_volume_ml(policy, "flood_ml") + get_volume_ml(policy, "ponded_ml"));
+  });
   append_row("12/24 count", [](const PageJson& policy) {
     double count = 0;
     for (const PageJson& row : policy["annual"]) {

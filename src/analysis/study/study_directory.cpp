@@ -35,6 +35,26 @@ void write_json(const fs::path& path, const json& value) {
   replace_file_durably(path, std::as_bytes(std::span(text)));
 }
 
+uint32_t compute_checksum(std::span<const std::byte> bytes) { return compute_crc32c(view_as_octets(bytes)); }
+
+// `stored` has a segment and its result.
+json compute_result_checksums(const json& stored, const fs::path& water_path) {
+  const std::string text = stored.dump();
+  return {compute_checksum(std::as_bytes(std::span(text))), compute_checksum(read_file_bytes(water_path))};
+}
+
+// The pass then computes them again.
+void remove_damaged_hydrology(const fs::path& work_directory) {
+  for (const fs::directory_entry& entry : fs::directory_iterator(work_directory)) {
+    const std::vector<std::byte> bytes = read_file_bytes(entry.path());
+    const std::span<const std::byte> view = bytes;
+    if (view.size() < sizeof(uint32_t) || BinaryReader(view.last(sizeof(uint32_t))).read_value<uint32_t>() !=
+                                              compute_checksum(view.first(view.size() - sizeof(uint32_t)))) {
+      remove(entry.path());
+    }
+  }
+}
+
 void refuse_foreign_files(const fs::path& directory) {
   for (const char* name : kOutputNames) {
     if (exists(directory / name)) {
@@ -58,9 +78,8 @@ json describe_study_inputs(const City& city) {
 StudyDirectory::StudyDirectory(const fs::path& path, const City& city, bool replaces_output)
     : path_(path), lock_(lock_output_directory(path)) {
   // Segments that different builds have controlled must not add up to one result.
-  const json identity{
-      {"study_inputs", describe_study_inputs(city)},
-      {"program_checksum", compute_crc32c(view_as_octets(read_file_bytes("/proc/self/exe")))}};
+  const json identity{{"study_inputs", describe_study_inputs(city)},
+                      {"program_checksum", compute_checksum(read_file_bytes("/proc/self/exe"))}};
   const json earlier_identity = read_json(path / kIdentityName);
   if (!earlier_identity.contains("study_inputs")) {
     refuse_foreign_files(path);
@@ -83,6 +102,7 @@ StudyDirectory::StudyDirectory(const fs::path& path, const City& city, bool repl
   remove_all(path / kRunsName);
   create_directories(path / kWorkName);
   create_directories(path / kResultsName);
+  remove_damaged_hydrology(path / kWorkName);
 }
 
 SegmentResults StudyDirectory::read_results() const {
@@ -91,8 +111,13 @@ SegmentResults StudyDirectory::read_results() const {
     if (entry.path().extension() != ".json" || !exists(get_water_path(entry.path().stem()))) {
       continue;
     }
-    if (const json stored = read_json(entry.path());
-        stored.contains("segment") && stored.contains("result")) {
+    json stored = read_json(entry.path());
+    if (!stored.contains("checksums")) {
+      continue;
+    }
+    const json checksums = stored["checksums"];
+    stored.erase("checksums");
+    if (checksums == compute_result_checksums(stored, get_water_path(entry.path().stem()))) {
       results.emplace(stored["segment"], stored["result"]);
     }
   }
@@ -100,8 +125,16 @@ SegmentResults StudyDirectory::read_results() const {
 }
 
 void StudyDirectory::write_result(const Segment& segment, const SegmentResult& result) const {
-  write_json(path_ / kResultsName / (segment.format_name() + ".json"),
-             {{"segment", segment}, {"result", result}});
+  json stored{{"segment", segment}, {"result", result}};
+  const json checksums = compute_result_checksums(stored, get_water_path(segment.format_name()));
+  stored["checksums"] = checksums;
+  write_json(path_ / kResultsName / (segment.format_name() + ".json"), stored);
+}
+
+void StudyDirectory::write_hydrology(int64_t cut_ms, std::vector<std::byte> state) const {
+  const uint32_t checksum = compute_checksum(state);
+  std::ranges::copy(std::as_bytes(std::span(&checksum, 1)), std::back_inserter(state));
+  replace_file_durably(get_hydrology_path(cut_ms), state);
 }
 
 fs::path StudyDirectory::get_hydrology_path(int64_t cut_ms) const {

@@ -29,6 +29,8 @@ class StudyDirectory {
   SegmentResults read_results() const;
   void write_result(const Segment& segment, const SegmentResult& result) const;
 
+  // The file has `state` and then its checksum, which a reader of the state ignores.
+  void write_hydrology(int64_t cut_ms, std::vector<std::byte> state) const;
   std::filesystem::path get_hydrology_path(int64_t cut_ms) const;
   // It is stored before the segment's result.
   std::filesystem::path get_water_path(const std::string& segment_name) const;

@@ -33,9 +33,8 @@ void add_study_command(CLI::App& app) {
       ->check(CLI::Range(1.0, 10 * kMaxDurationHours).description(""));
   command
       .add_option("--cut-tolerance-percent", options->cut_tolerance_percent,
-                  "The largest mismatch at a cut, of the inflow of the storm after it")
-      ->check(CLI::Range(0.0, 100.0).description(""))
-      ->capture_default_str();
+                  "The largest mismatch at a cut; at 0 the segments run in sequence")
+      ->check(CLI::Range(0.0, 100.0).description(""));
   command.add_flag("--force", options->replaces_output,
                    "Replace an earlier study in DIR, and do not resume it");
   command.add_flag("!--quiet", options->shows_progress, "Show no progress bar");

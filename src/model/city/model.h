@@ -282,6 +282,20 @@ struct ModelRemark {
   uint32_t line_number = 0;
 };
 
+// A storm and the dry weather after it, until the next storm or the end of the run. Times are whole minutes.
+struct StormPeriod {
+  int64_t start_ms = 0;
+  int64_t inflow_end_ms = 0;  // Later inflow is dry weather's, and not the storm's.
+
+  bool operator==(const StormPeriod&) const = default;
+};
+
+// What follows from a whole record, and cannot be derived from a segment of it.
+struct RecordWeather {
+  bool has_rain_record = false;  // See make_rain_record().
+  std::vector<StormPeriod> storm_periods;
+};
+
 struct Model {
   std::filesystem::path path;  // For messages, and for the files that the model names.
   std::string source_text;     // The input file in UTF-8, to which line numbers refer.
@@ -315,9 +329,10 @@ struct Model {
   // The gauges' rain comes from a file, or has lost a flag, so SWMM must get it from `gauges`.
   bool has_converted_rain = false;
   std::vector<std::string> rain_warnings;
-  std::vector<ModelRemark> swmm_differences;   // Rows that SWMM refuses or reads otherwise.
-  std::vector<ModelRemark> skipped_sections;   // Those of other programs, by their header.
-  std::vector<uint32_t> ignored_line_numbers;  // All lines of those sections, which SWMM would refuse.
+  std::optional<RecordWeather> record_weather;  // Only in a study.
+  std::vector<ModelRemark> swmm_differences;    // Rows that SWMM refuses or reads otherwise.
+  std::vector<ModelRemark> skipped_sections;    // Those of other programs, by their header.
+  std::vector<uint32_t> ignored_line_numbers;   // All lines of those sections, which SWMM would refuse.
 };
 
 // By gauge, the name of a subcatchment or unit hydrograph that takes its rain; empty if none does.

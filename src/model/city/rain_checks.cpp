@@ -195,7 +195,7 @@ std::optional<RainRemark> clear_missing_value_flags(std::span<RainReading> readi
 
 std::optional<RainRemark> find_uncovered_period(std::span<const RainReading> readings,
                                                 const ModelOptions& options, MissingRain missing,
-                                                bool checks_interior) {
+                                                double hold_s) {
   if (readings.empty() || missing == MissingRain::kNone) {
     return std::nullopt;
   }
@@ -206,7 +206,11 @@ std::optional<RainRemark> find_uncovered_period(std::span<const RainReading> rea
   const bool is_record = last_s - first_s >= kMinRecordSpanS && readings.size() >= kMinRecordRowCount;
   const bool is_refused = missing == MissingRain::kRefused;
   const double min_outage_s =
-      step_s ? std::max(limits.interior_s, 1.5 * *step_s) : find_min_outage_s(readings);
+      std::max(hold_s, step_s ? std::max(limits.interior_s, 1.5 * *step_s) : find_min_outage_s(readings));
+  std::vector<std::string> descriptions;
+  size_t reading = 0;  // The subject of the first description.
+  size_t outage_count = 0;
+  double outage_s = 0;
   double max_dry_s = step_s.value_or(0);
   for (size_t index = 0; index + 1 < readings.size() && (step_s || is_record); ++index) {
     const double gap_s = get_spacing_s(readings, index);
@@ -216,29 +220,37 @@ std::optional<RainRemark> find_uncovered_period(std::span<const RainReading> rea
     const double end_s = readings[index + 1].start_s;
     if (end_s - start_s <= min_outage_s) {
       max_dry_s = std::max(max_dry_s, gap_s);
-    } else if ((checks_interior || (!step_s && min_outage_s < limits.interior_s)) && end_s > 0 &&
-               start_s < options.duration_s) {
-      return describe_uncovered_period(
-          index,
-          fmt::format("the record {}has no row in the {:.4g} days from {} to {}",
-                      step_s ? "lists dry weather, but " : "", gap_s / kSecondsPerDay,
-                      format_model_time(options, start_s), format_model_time(options, end_s)),
-          is_refused);
+    } else if (end_s > 0 && start_s < options.duration_s) {
+      outage_s += std::min(end_s, options.duration_s) - std::max(start_s, 0.0);
+      if (++outage_count == 1) {
+        reading = index;
+        descriptions.push_back(fmt::format("the record {}has no row in the {:.4g} days from {} to {}",
+                                           step_s ? "lists dry weather, but " : "", gap_s / kSecondsPerDay,
+                                           format_model_time(options, start_s),
+                                           format_model_time(options, end_s)));
+      }
     }
+  }
+  if (outage_count > 1) {
+    descriptions.push_back(fmt::format("its {} such gaps cover {:.4g} days of the run", outage_count,
+                                       outage_s / kSecondsPerDay));
   }
   const double excess_s = std::max(first_s, options.duration_s - last_s);
   const bool misses_all_rain = readings.back().end_s <= 0 &&
                                std::ranges::any_of(readings, [](const auto& row) { return row.value > 0; });
-  if (!misses_all_rain &&
-      (!(step_s || is_record) || excess_s <= std::max(limits.edge_warning_s, max_dry_s))) {
+  if (misses_all_rain || ((step_s || is_record) && excess_s > std::max(limits.edge_warning_s, max_dry_s))) {
+    reading = outage_count > 0 ? reading : excess_s == first_s ? 0 : readings.size() - 1;
+    descriptions.push_back(fmt::format("the record covers {} to {}, but the run lasts from {} to {}",
+                                       format_model_time(options, first_s),
+                                       format_model_time(options, last_s), format_model_time(options, 0),
+                                       format_model_time(options, options.duration_s)));
+  }
+  if (descriptions.empty()) {
     return std::nullopt;
   }
   return describe_uncovered_period(
-      excess_s == first_s ? 0 : readings.size() - 1,
-      fmt::format("the record covers {} to {}, but the run lasts from {} to {}",
-                  format_model_time(options, first_s), format_model_time(options, last_s),
-                  format_model_time(options, 0), format_model_time(options, options.duration_s)),
-      is_refused && is_record && excess_s > std::max(limits.edge_error_s, max_dry_s));
+      reading, fmt::format("{}", fmt::join(descriptions, "; ")),
+      is_refused && (outage_count > 0 || (is_record && excess_s > std::max(limits.edge_error_s, max_dry_s))));
 }
 
 bool counts_whole_tips(std::span<const RainReading> readings, double tip, size_t min_wet_count) {

@@ -44,11 +44,11 @@ bool is_missing_value_flag(const RainReading& reading, double adjacent_mps);
 std::optional<RainRemark> clear_missing_value_flags(std::span<RainReading> readings,
                                                     const ModelOptions& options, MissingRain missing);
 
-// Describes a part of the run before or after the record, or inside an outage of it. Without
-// `checks_interior`, an outage is only a dry spell far longer than the record's others.
+// Describes the parts of the run before or after the record, and inside its outages. A time between rows of
+// up to `hold_s` is no outage.
 std::optional<RainRemark> find_uncovered_period(std::span<const RainReading> readings,
                                                 const ModelOptions& options, MissingRain missing,
-                                                bool checks_interior = true);
+                                                double hold_s = 0);
 
 // Whether every wet value is a whole number of `tip`, and there are at least `min_wet_count`.
 bool counts_whole_tips(std::span<const RainReading> readings, double tip, size_t min_wet_count);

@@ -85,9 +85,8 @@ class RainReader {
       refuse_tip_depths(column);
       model_.gauges[columns_[column].gauge].intensities = convert_to_steps(readings_[column]);
     }
-    // With rain_hold_s, the scenario has said what a missing row is.
-    report_remark(
-        find_uncovered_period(readings_.front(), model_.options, settings_.missing, !settings_.hold_s));
+    report_remark(find_uncovered_period(readings_.front(), model_.options, settings_.missing,
+                                        settings_.hold_s.value_or(0)));
   }
 
  private:

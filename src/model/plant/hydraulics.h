@@ -102,6 +102,9 @@ class Hydraulics {
   virtual std::vector<float> compute_lateral_inflows_m3s() const = 0;
   // O(nodes + links).
   virtual NetworkState compute_network_state() const = 0;
+  // O(nodes + links). The water in each store whose content depends on the routing, in the back end's order:
+  // nodes with half of their conduits, the soil under tanks, and aquifers. Empty if it cannot save its state.
+  virtual std::vector<double> list_stored_volumes_m3() const { return {}; }
 
   // All dynamic state, driven links included, or no bytes if the back end cannot save it. The
   // plant then resumes by replaying from time 0.

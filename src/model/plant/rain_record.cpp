@@ -132,6 +132,9 @@ RainRecord unite_intervals(std::vector<RainInterval> intervals) {
 
 std::optional<RainRecord> make_rain_record(const Model& model) {
   RainRecord record{merge_gauges(scale_gauges(model), model.options.duration_s)};
+  if (model.record_weather) {
+    return model.record_weather->has_rain_record ? std::optional(std::move(record)) : std::nullopt;
+  }
   const bool has_inflow_series = std::ranges::any_of(
       model.external_inflows, [](const ExternalInflow& inflow) { return inflow.series != kNoIndex; });
   if (model.gauges.empty() ||

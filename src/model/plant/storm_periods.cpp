@@ -57,6 +57,11 @@ RainRecord find_inflow_peaks(const Model& model) {
   return unite_intervals(std::move(peaks));
 }
 
+std::vector<RainInterval> list_storms(const Model& model) {
+  const std::optional<RainRecord> rain = make_wet_record(model);
+  return split_storms(rain ? *rain : find_inflow_peaks(model));
+}
+
 }  // namespace
 
 std::vector<RainInterval> split_storms(const RainRecord& rain) {
@@ -77,9 +82,11 @@ std::vector<RainInterval> split_storms(const RainRecord& rain) {
 }
 
 std::vector<StormPeriod> list_storm_periods(const Model& model) {
-  const std::optional<RainRecord> rain = make_wet_record(model);
+  if (model.record_weather) {
+    return model.record_weather->storm_periods;
+  }
   std::vector<StormPeriod> periods{{0, kMinInflowMs}};
-  for (const RainInterval& storm : split_storms(rain ? *rain : find_inflow_peaks(model))) {
+  for (const RainInterval& storm : list_storms(model)) {
     if (const int64_t start_ms = storm.start_ms / kMinuteMs * kMinuteMs; start_ms >= kStormDrainMs) {
       periods.back().inflow_end_ms = std::min(periods.back().inflow_end_ms, start_ms);
       periods.push_back({start_ms, start_ms + kMinInflowMs});
@@ -88,6 +95,11 @@ std::vector<StormPeriod> list_storm_periods(const Model& model) {
         std::max(periods.back().inflow_end_ms, (storm.end_ms + kStormDrainMs) / kMinuteMs * kMinuteMs);
   }
   return periods;
+}
+
+bool has_dry_start(const Model& model) {
+  const std::vector<RainInterval> storms = list_storms(model);
+  return storms.empty() || storms.front().start_ms >= kStormDrainMs;
 }
 
 }  // namespace stormmesh

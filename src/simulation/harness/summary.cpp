@@ -172,6 +172,12 @@ std::string format_continuity_error(double error_percent) {
 std::string format_balance(const RunSummary& summary) {
   const WaterLedger& ledger = summary.ledger;
   const int64_t stored_ml = ledger.storage_ml - ledger.initial_storage_ml;
+  int64_t ponded_ml = 0;
+  for (const StormSummary& storm : summary.storms) {
+    for (const OutfallVolume& pond : storm.ponds) {
+      ponded_ml += pond.volume_ml;
+    }
+  }
   return "Water balance\n" + format_volume_line("inflow", ledger.inflow_ml) +
          format_volume_line("treated", ledger.treated_ml) +
          format_volume_line("river spill", ledger.river_spill_ml) +
@@ -180,7 +186,10 @@ std::string format_balance(const RunSummary& summary) {
          format_volume_line(stored_ml < 0 ? "drawn from storage" : "added to storage", stored_ml) +
          (summary.continuity_error
               ? format_continuity_error(100 * *summary.continuity_error)
-              : fmt::format("  {:<26}{:>14} ml\n", "imbalance", ledger.get_imbalance_ml()));
+              : fmt::format("  {:<26}{:>14} ml\n", "imbalance", ledger.get_imbalance_ml())) +
+         (ponded_ml == 0
+              ? ""
+              : "Outside the balance\n" + format_volume_line("street flooding in ponds", ponded_ml));
 }
 
 std::string format_site_list(const std::vector<std::string>& names) {

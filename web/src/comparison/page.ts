@@ -26,7 +26,8 @@ import { createStormSections, formatFraction, type Metric } from "./storms";
 const METRIC_TABLES: Record<string, Metric[]> = {
   "Water, m³": [
     ["River spill", "river_m3"],
-    ["Street flooding", "flood_m3"],
+    ["Street flooding that leaves the sewer", "flood_m3"],
+    ["Street flooding in ponds", "ponded_m3"],
     ["Flooding above passive, node by node", "added_flood_m3"],
     ["Still stored", "residual_m3"],
     ["Total spill with the outfalls' weights", "weighted_spill_m3"],
@@ -106,7 +107,8 @@ function describeResult(total: ComparisonRow): string {
 
 function createPolicyTiles(total: ComparisonRow): HTMLElement {
   const tiles = Object.entries(total.policies).map(([policy, metrics]) => {
-    const parts = `river ${formatNumber(metrics.river_m3)} · streets ${formatNumber(metrics.flood_m3)} · still stored ${formatNumber(metrics.residual_m3)}`;
+    const ponds = metrics.ponded_m3 ? ` and ${formatNumber(metrics.ponded_m3)} in ponds` : "";
+    const parts = `river ${formatNumber(metrics.river_m3)} · streets ${formatNumber(metrics.flood_m3)}${ponds} · still stored ${formatNumber(metrics.residual_m3)}`;
     const tile = createTile(policy, `${formatNumber(metrics.spill_m3)} m³`, parts, getStateColour(policy));
     if (metrics.avoided_fraction !== null && policy !== "passive") {
       tile.append(

@@ -29,7 +29,10 @@ export interface ReplayData {
   qualifications: { kind: string; text: string }[];
   controlled_site_count: number;
   commandable_site_count: number;
-  cases: Record<CaseName, { river_spill_ml: number; seed_river_spills_ml: number[]; flood_ml: number }>;
+  cases: Record<
+    CaseName,
+    { river_spill_ml: number; seed_river_spills_ml: number[]; flood_ml: number; ponded_ml: number }
+  >;
   outfalls: ({ name: string; metered_ml: number; is_metered_in_full: boolean } & Record<
     `${CaseName}_ml`,
     number

@@ -21,7 +21,7 @@ import { createLevelSection } from "./levels";
 
 function createTiles(data: ReplayData, cases: ReplayCase[]): HTMLElement {
   const tiles = cases.map(({ name, label, colour }) => {
-    const { river_spill_ml, seed_river_spills_ml: spillsMl, flood_ml } = data.cases[name];
+    const { river_spill_ml, seed_river_spills_ml: spillsMl, flood_ml, ponded_ml } = data.cases[name];
     const range =
       spillsMl.length > 1
         ? `${formatM3(Math.min(...spillsMl))} to ${formatM3(Math.max(...spillsMl))} in ${spillsMl.length} runs · `
@@ -29,7 +29,7 @@ function createTiles(data: ReplayData, cases: ReplayCase[]): HTMLElement {
     return createTile(
       `spill ${label}`,
       `${formatM3(river_spill_ml)} m³`,
-      `${range}streets ${formatM3(flood_ml)} m³`,
+      `${range}streets ${formatM3(flood_ml + ponded_ml)} m³`,
       colour,
     );
   });

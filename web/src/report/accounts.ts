@@ -12,11 +12,12 @@ import { createPromiseCard } from "./promises";
 import { OUTAGE_LABELS, type Replay } from "./replay";
 
 function createBalanceCard({ water }: Summary): HTMLElement {
+  const hasPonds = Object.keys(water.peak_ponds_ml ?? {}).length > 0;
   const volumes: [string, number][] = [
     ["Inflow", water.inflow_ml],
     ["Treated", water.treated_ml],
     ["River spill", water.river_spill_ml],
-    ["Street flooding", water.flood_ml],
+    [hasPonds ? "Street flooding, without ponds" : "Street flooding", water.flood_ml],
     ["Other outfalls", water.other_outflow_ml],
     ["Added to storage", water.final_storage_ml - water.initial_storage_ml],
   ];

@@ -29,7 +29,7 @@ function describeDifference(volumeMl: number, baselineMl: number, policy: string
 }
 
 /** As in ": 58% less than passive, 20% less than local"; empty without baselines. */
-function describeDifferences([own, ...baselines]: Outcome[], field: "river_spill_ml" | "flood_ml"): string {
+function describeDifferences([own, ...baselines]: Outcome[], field: "river_spill_ml" | "streetMl"): string {
   const differences = baselines.map((baseline) =>
     describeDifference(own[field], baseline[field], baseline.policy),
   );
@@ -38,8 +38,8 @@ function describeDifferences([own, ...baselines]: Outcome[], field: "river_spill
 
 function describeOtherWater(outcomes: Outcome[]): string {
   const [own] = outcomes;
-  const flooding = outcomes.some(({ flood_ml }) => flood_ml > 0)
-    ? `${formatM3(own.flood_ml)} m³ flooded the streets${describeDifferences(outcomes, "flood_ml")}.`
+  const flooding = outcomes.some(({ streetMl }) => streetMl > 0)
+    ? `${formatM3(own.streetMl)} m³ flooded the streets${describeDifferences(outcomes, "streetMl")}.`
     : "No street flooded.";
   const storage =
     own.residualMl >= ML_PER_M3
@@ -49,7 +49,7 @@ function describeOtherWater(outcomes: Outcome[]): string {
 }
 
 function createOutcomeTile(outcome: Outcome, index: number): HTMLElement {
-  const parts = ["to the river", `streets ${formatM3(outcome.flood_ml)} m³`];
+  const parts = ["to the river", `streets ${formatM3(outcome.streetMl)} m³`];
   if (outcome.residualMl >= ML_PER_M3) {
     parts.push(`still stored ${formatM3(outcome.residualMl)} m³`);
   }

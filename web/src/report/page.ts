@@ -34,9 +34,7 @@ function createRunFloodCard(
     ({ node, flowsLps }) =>
       [network.nodes[node].name, timesS[flowsLps.indexOf(Math.max(...flowsLps))]] as const,
   );
-  const volumes = outcomes.map(
-    ({ policy, floods_ml }) => [policy, new Map(Object.entries(floods_ml))] as const,
-  );
+  const volumes = outcomes.map(({ policy, nodeStreetsMl }) => [policy, nodeStreetsMl] as const);
   return createFloodCard(Object.fromEntries(volumes), linkNode, new Map(peakTimesS));
 }
 

@@ -2,6 +2,7 @@
 import { TimeChart } from "../charts";
 import type { PolicyOutcome, ReportData, ReportPermits, SiteStorage, StormOutcome } from "../data";
 import { createCard, createDiv, createNote, createSection, createTable } from "../dom";
+import { sumStreetWater } from "../floods";
 import { formatDuration, formatIdentifier, formatM3, formatNumber, ML_PER_M3 } from "../format";
 import type { NodeLinker } from "../links";
 import { getStateColour } from "../palette";
@@ -40,9 +41,9 @@ function createVolumeChart(timesS: number[], history: PermitHistory, playhead: P
 }
 
 /** Summed by node, so that less flooding at one does not hide more at another. */
-function sumAddedFloodingMl({ floods_ml }: StormOutcome, passive: StormOutcome): number {
-  const passiveMl = new Map(Object.entries(passive.floods_ml));
-  return Object.entries(floods_ml).reduce(
+function sumAddedFloodingMl(storm: StormOutcome, passive: StormOutcome): number {
+  const passiveMl = sumStreetWater([passive]);
+  return [...sumStreetWater([storm])].reduce(
     (sum, [node, volumeMl]) => sum + Math.max(0, volumeMl - (passiveMl.get(node) ?? 0)),
     0,
   );

@@ -13,7 +13,7 @@ export interface StudyPromise {
 }
 
 export interface StudyPolicy {
-  water: { inflow_ml: number; river_spill_ml: number; flood_ml: number };
+  water: { inflow_ml: number; river_spill_ml: number; flood_ml: number; ponded_ml: number };
   control: {
     wet_weather_inflow_ml: number;
     gate_move_count: number;
@@ -49,6 +49,8 @@ export interface StudyStorm extends ByPolicy<{ river_spill_ml: number; street_ml
 export interface StudyRain {
   peak_duration_s: number;
   max_fine_step_s: number;
+  /** Each describes missing data. */
+  warnings: string[];
   /** `step_s` is 0 in a year without rain. */
   years: { year: number; duration_s: number; depth_mm: number; step_s: number; is_coarse: boolean }[];
 }
@@ -59,13 +61,14 @@ export interface StudyData {
   start_unix_s: number;
   duration_s: number;
   has_control: boolean;
-  has_coupled_hydrology: boolean;
   min_counted_flow_lps: number;
   cut_tolerance_percent: number;
   pump_phase_ml: number;
   harm: HarmVerdict;
   policies: ByPolicy<StudyPolicy>;
+  /** The first is no storm if the record starts dry, and `storm_count` then omits it. */
   storms: StudyStorm[];
+  storm_count: number;
   min_flood_ml: number;
   flooded_nodes: ({ name: string } & ByPolicy<{ storm_count: number; street_ml: number }>)[];
   /** With the moves of each gate, or the starts of each pump. */

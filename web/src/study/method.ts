@@ -100,11 +100,11 @@ export function createMethodSection(data: StudyData): HTMLElement {
       createCard(
         "Mismatch at the cuts",
         createNote(
-          "A segment starts with a little more or less water in the sewer than the one before ended with. P3 does not cover this water. " +
-            `Where it exceeded ${data.cut_tolerance_percent}% of the next storm's inflow${data.pump_phase_ml > 0 ? `, plus ${formatM3(data.pump_phase_ml)} m³ for the phase of the pumps' cycles` : ""}, the two segments were joined: the later one was run again from the earlier one's water.` +
-            (data.has_coupled_hydrology
-              ? " This model's aquifers or run-on depend on the water in the sewer, which their state at a cut ignores."
-              : ""),
+          "Unless a cut is joined, a segment starts with a little more or less water in the sewer than the one before ended with. P3 does not cover this water. " +
+            "At a joined cut, the later segment continues from the whole state of the earlier one. " +
+            (data.cut_tolerance_percent > 0
+              ? `A cut is always joined if any node, soil or aquifer differs by over ${data.cut_tolerance_percent}% of its own range${data.pump_phase_ml > 0 ? ", beyond the phase of the pumps' cycles" : ""}.`
+              : "Every cut is joined."),
         ),
         createPolicyTable("cuts", data, [
           ["Cuts", ({ cuts }) => formatNumber(cuts.count)],
@@ -135,9 +135,11 @@ export function createPromiseAlerts({ policies }: StudyData): HTMLElement[] {
 export function createRainAlerts({ rain }: StudyData): HTMLElement[] {
   const years = rain.years.filter(({ is_coarse }) => is_coarse);
   const step = formatDuration(Math.max(...years.map(({ step_s }) => step_s)));
+  const alerts = rain.warnings.map((warning) => createAlert("The rain record lacks data.", warning));
   return years.length === 0
-    ? []
+    ? alerts
     : [
+        ...alerts,
         createAlert(
           "The rain is too coarse to show cloudbursts.",
           `Its time step is up to ${step} in ${years.map(({ year }) => year).join(", ")}. That averages the peaks away, so flooding and harm are likely to be too low, and the saving may be too high. ` +

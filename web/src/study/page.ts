@@ -1,7 +1,7 @@
 // The page of `stormmesh study`. docs/study.md defines the figures.
 import { sumCounts } from "../annual";
 import { createDiv, createElement, createNote, createTile, mountPage } from "../dom";
-import { formatCount, formatM3, formatNumber, formatPercent } from "../format";
+import { formatCount, formatM3, formatPercent } from "../format";
 import { createGlossary } from "../glossary";
 import { createHarmNotices, createHarmTile } from "../harms";
 import { COLOURS } from "../palette";
@@ -48,7 +48,9 @@ function createTiles(data: StudyData, period: RecordPeriod): HTMLElement {
       createCountFormatter(period)(period.computeRate(sumCounts(annual))),
     ),
     createPolicyTile("captured", ({ captured_fraction }) => formatPercent(captured_fraction, 1)),
-    createPolicyTile(`street flooding ${period.suffix}`, ({ water }) => formatVolume(water.flood_ml)),
+    createPolicyTile(`street flooding ${period.suffix}`, ({ water }) =>
+      formatVolume(water.flood_ml + water.ponded_ml),
+    ),
     createTile(
       "equivalent tanks",
       `${formatM3(tankMl)} m³`,
@@ -99,7 +101,7 @@ export function mountStudy(data: StudyData): void {
       ...createPromiseAlerts(data),
       createElement("h1", {}, describeResult(data, period)),
       createNote(
-        `The model was run through ${period.length} of rain with ${formatNumber(data.storms.length)} storms, without control (passive) and with it (mesh).`,
+        `The model was run through ${period.length} of rain with ${formatCount(data.storm_count, "storm")}, without control (passive) and with it (mesh).`,
       ),
       ...createRainAlerts(data),
       ...createHarmNotices([{ label: "mesh", harms: data, countIncreases: [] }]),

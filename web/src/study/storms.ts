@@ -47,7 +47,7 @@ export function createFloodSection(data: StudyData, period: RecordPeriod): HTMLE
   );
 }
 
-function createStormCard({ storms, rain }: StudyData): HTMLElement {
+function createStormCard({ storms, storm_count, rain }: StudyData): HTMLElement {
   const createNumberColumn = (
     title: string,
     getValue: (storm: StudyStorm) => number,
@@ -74,16 +74,19 @@ function createStormCard({ storms, rain }: StudyData): HTMLElement {
   const rows = storms.filter(({ passive, mesh }) =>
     [passive, mesh].some((volumes) => volumes.river_spill_ml + volumes.street_ml > 0),
   );
+  const spilledCount = storms
+    .slice(storms.length - storm_count)
+    .filter((storm) => rows.includes(storm)).length;
   return createCard(
     "The worst storms",
     createNote(
-      `${formatNumber(rows.length)} of ${formatCount(storms.length, "storm")} spilled or flooded. Rain is that of the wettest gauge.`,
+      `${formatNumber(spilledCount)} of ${formatCount(storm_count, "storm")} spilled or flooded. Rain is that of the wettest gauge.`,
     ),
     new SortableTable("figures storms", columns, 3).showRows(rows).element,
   );
 }
 
-function createHarmfulStormCard({ storms }: StudyData): HTMLElement {
+function createHarmfulStormCard({ storms, storm_count }: StudyData): HTMLElement {
   const rows = storms
     .filter(({ harms }) => harms.length > 0)
     .sort((first, second) => second.added_flood_m3 - first.added_flood_m3)
@@ -93,8 +96,9 @@ function createHarmfulStormCard({ storms }: StudyData): HTMLElement {
       formatVerdictText(storm.harms.join("; ")),
     ]);
   const addedMl = storms.reduce((sum, storm) => sum + storm.added_flood_m3 * ML_PER_M3, 0);
+  const hasEarlyHarm = storms.length > storm_count && storms[0].harms.length > 0;
   return createCard(
-    `Control does harm in ${formatNumber(rows.length)} of ${formatCount(storms.length, "storm")}`,
+    `Control does harm in ${formatNumber(rows.length - Number(hasEarlyHarm))} of ${formatCount(storm_count, "storm")}${hasEarlyHarm ? ", and in the dry start" : ""}`,
     createNote(
       `Each storm is judged by itself, so a good one hides nothing. Summed over the nodes and storms where it rises, control adds ${formatM3(addedMl)} m³ of flooding.`,
     ),

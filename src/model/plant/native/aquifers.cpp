@@ -167,4 +167,13 @@ void Aquifers::run_interval(const Weather& weather, const NodeDepthGetter& get_d
   }
 }
 
+void Aquifers::append_volumes(std::vector<double>& volumes_m3) const {
+  for (size_t index = 0; const State& state : states_) {
+    const Aquifer& aquifer = model_.aquifers[index++];
+    const double area_m2 = model_.subcatchments[aquifer.subcatchment].area_m2;
+    volumes_m3.push_back(area_m2 * state.height_m * aquifer.porosity);
+    volumes_m3.push_back(area_m2 * (aquifer.surface_height_m - state.height_m) * state.moisture);
+  }
+}
+
 }  // namespace stormmesh::native

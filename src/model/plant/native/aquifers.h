@@ -26,6 +26,9 @@ class Aquifers {
   void run_interval(const Weather& weather, const NodeDepthGetter& get_depth_m,
                     std::span<LandExchange> exchanges, std::span<float> inflows_m3s);
 
+  // Appends the water of each aquifer's saturated and unsaturated zone.
+  void append_volumes(std::vector<double>& volumes_m3) const;
+
   void transfer_state(auto& archive) { archive.transfer(states_); }
 
  private:

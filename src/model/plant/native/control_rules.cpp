@@ -44,10 +44,11 @@ bool compare(double left, RuleRelation relation, double right, double tolerance)
 }  // namespace
 
 ControlRules::ControlRules(const RuleVariables& variables, Settings& settings, int64_t step_ms,
-                           bool freezes_clock)
+                           bool freezes_clock, int64_t start_ms)
     : variables_(variables),
       settings_(settings),
       period_ms_(step_ms * std::max(std::llround(variables.model.options.rule_step_s * 1000 / step_ms), 1LL)),
+      start_ms_(start_ms),
       decisions_(variables.model.links.size()) {
   // Not at 0, so that `SIMULATION TIME > 0`, the idiom for "always", is true.
   if (freezes_clock) {
@@ -66,7 +67,7 @@ ControlRules::ControlRules(const RuleVariables& variables, Settings& settings, i
 }
 
 void ControlRules::apply(int64_t time_ms) {
-  if (ruled_links_.empty() || time_ms % period_ms_ != 0) {
+  if (ruled_links_.empty() || (start_ms_ + time_ms) % period_ms_ != 0) {
     return;
   }
   size_t first_action = 0;

@@ -12,7 +12,9 @@ namespace stormmesh::native {
 // The model's [CONTROLS].
 class ControlRules {
  public:
-  ControlRules(const RuleVariables& variables, Settings& settings, int64_t step_ms, bool freezes_clock);
+  // The rule steps count from `start_ms` before time 0.
+  ControlRules(const RuleVariables& variables, Settings& settings, int64_t step_ms, bool freezes_clock,
+               int64_t start_ms);
 
   // At each of the model's rule steps, sends every link that a rule acts on toward the winning setting.
   void apply(int64_t time_ms);
@@ -49,6 +51,7 @@ class ControlRules {
   RuleVariables variables_;
   Settings& settings_;
   int64_t period_ms_;
+  int64_t start_ms_;
   Measurement measurement_;
   std::vector<uint32_t> ruled_links_;
   std::vector<std::optional<Decision>> decisions_;  // By link.

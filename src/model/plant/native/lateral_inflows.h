@@ -51,6 +51,7 @@ class LateralInflows {
     }
   }
 
+  const Aquifers& get_aquifers() const { return aquifers_; }
   void add_runon(uint32_t subcatchment, float volume_m3) { runoff_.add_runon(subcatchment, volume_m3); }
 
   void transfer_state(auto& archive) {

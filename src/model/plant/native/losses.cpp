@@ -59,4 +59,16 @@ void Losses::begin_interval(const Weather& weather, Intakes& intakes) {
   }
 }
 
+void Losses::append_soil_volumes(std::vector<double>& volumes_m3) const {
+  for (size_t index = 0; index < basin_nodes_.size(); ++index) {
+    if (const auto& soil = std::get<GreenAmptFront>(soils_[index]); soil.max_deficit > 0) {
+      const Node& node = model_.nodes[basin_nodes_[index]];
+      const double area_m2 = get_storage_area_m2(model_, node, node.max_depth_m);
+      for (const float depth_m : {soil.event_m, soil.upper_water_m, soil.deficit * soil.upper_zone_m}) {
+        volumes_m3.push_back(area_m2 * depth_m);
+      }
+    }
+  }
+}
+
 }  // namespace stormmesh::native

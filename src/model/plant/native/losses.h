@@ -21,6 +21,9 @@ class Losses {
   // Adds the withdrawals of one forcing interval to `intakes`.
   void begin_interval(const Weather& weather, Intakes& intakes);
 
+  // Appends the volumes on which the rate of Green-Ampt seepage depends.
+  void append_soil_volumes(std::vector<double>& volumes_m3) const;
+
   void transfer_state(auto& archive) { archive.transfer(soils_); }
 
  private:

@@ -65,6 +65,7 @@ class SplitHydraulics final : public Hydraulics {
     state.links.resize(link_count_);
     return state;
   }
+  std::vector<double> list_stored_volumes_m3() const override { return solver_->list_stored_volumes_m3(); }
 
   std::vector<std::byte> save_state() const override { return solver_->save_state(); }
   void restore_state(std::span<const std::byte> state) override { solver_->restore_state(state); }

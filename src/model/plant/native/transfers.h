@@ -20,6 +20,7 @@ class Transfers {
   LinkArrays get_arrays(int64_t step_ms);
   float get_flow_m3s(uint32_t slot) const { return flows_m3s_[slot]; }
   void set_flow(uint32_t slot, float flow_m3s) { flows_m3s_[slot] = flow_m3s; }
+  int64_t get_middle_volume_ml(uint32_t slot) const { return middle_volumes_ml_[slot]; }
   int64_t sum_middle_volumes_ml() const;
   // The sum of the transfers since reset_totals(). Conduits have none.
   int64_t get_total_ml(uint32_t slot) const { return totals_ml_[slot]; }
