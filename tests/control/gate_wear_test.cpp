@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "core/controller/control/gate_driver.h"
 #include "core/controller/event_log/event_log.h"
 #include "log/test_disk.h"
 
@@ -48,6 +49,24 @@ class GateWearReplayTest : public testing::Test {
   test::TestDisk disk_;
   EventLog log_{config_, storage_.reset(), disk_, 1};
 };
+
+TEST(GateWearTest, AnOpeningAtTheStartOfARestIsNoWearAtTheWake) {
+  for (const auto& [rest_minute_count, is_rested] : {std::pair(20, false), std::pair(120, true)}) {
+    GateDriver driver(std::chrono::minutes(8));
+    driver.record_position(0, 0);
+    driver.record_position(rest_minute_count * kMinuteMs, 1);
+    EXPECT_EQ(driver.get_wear().is_rested(), is_rested) << rest_minute_count;
+  }
+}
+
+TEST(GateWearTest, TheWearBeforeAShortRestStillCounts) {
+  GateDriver driver(std::chrono::seconds(10));
+  for (int minute = 0; minute <= 8; ++minute) {
+    driver.record_position(minute * kMinuteMs, minute % 2 == 0 ? 0.5F : 0.6F);
+  }
+  driver.record_position(30 * kMinuteMs, 1);
+  EXPECT_EQ(driver.get_wear().get_reversal_count(), 8);
+}
 
 TEST_F(GateWearReplayTest, RestoresTheReversalsOfTheLastHour) {
   log_cycles(11, 0.8F);
