@@ -4,6 +4,10 @@
 
 #include <optional>
 
+#include "core/controller/event_log/disk_layout.h"
+#include "core/controller/event_log/superblock.h"
+#include "core/protocol/checksum.h"
+#include "core/protocol/wire.h"
 #include "log/test_disk.h"
 
 namespace stormmesh::test {
@@ -79,6 +83,40 @@ TEST_F(CalibrationTest, StoredWaterAtABootIsNoOffset) {
   EXPECT_EQ(hold_level(0.3F), 0.3F);
   boot_site(SiteMode::kMesh, 2);
   EXPECT_EQ(hold_level(0.3F), 0.3F);
+}
+
+TEST_F(CalibrationTest, OnlyASteadyLevelInShadowModeConfirmsAnOffset) {
+  const auto hold_for_an_hour = [&](float depth_m, float fall_m) {
+    for (int step = 0; step < 6; ++step) {
+      hold_level(depth_m - fall_m * static_cast<float>(step) / 6);
+    }
+  };
+  boot_site(SiteMode::kMesh, 1);
+  hold_for_an_hour(0.4F, 0);
+  EXPECT_TRUE(calibration->has_large_unconfirmed_offset());
+  boot_site(SiteMode::kShadow, 2);
+  hold_for_an_hour(0.4F, 0.15F);
+  boot_site(SiteMode::kMesh, 3);
+  EXPECT_TRUE(calibration->has_large_unconfirmed_offset());
+  boot_site(SiteMode::kShadow, 4);
+  hold_for_an_hour(0.25F, 0.01F);
+  boot_site(SiteMode::kMesh, 5);
+  EXPECT_TRUE(calibration->are_offsets_confirmed());
+  EXPECT_LT(hold_level(0.25F), 0.06);
+}
+
+TEST_F(CalibrationTest, ReadsTheOffsetsOfFormatVersion1) {
+  struct Version1State {
+    uint32_t shadow_epoch = 1;
+    std::array<float, 1 + kMaxActuators> offsets_m{0.2F};
+  };
+  std::array<uint8_t, kChecksumSize + sizeof(Version1State)> block{};
+  WireWriter{std::span(block).subspan<kChecksumSize>()}.write(Version1State{});
+  ASSERT_TRUE(write_superblock_entry(disk, kCalibrationOffset, block, 0x43414C01));
+  boot_site(SiteMode::kMesh, 2);
+  EXPECT_TRUE(calibration->are_offsets_confirmed());
+  EXPECT_FALSE(calibration->may_have_used_leases());
+  EXPECT_NEAR(hold_level(0.26F), 0.04, 0.02);
 }
 
 TEST_F(CalibrationTest, P4OnlyAnUnbrokenRunOfShadowBootsRulesOutLeases) {

@@ -2,7 +2,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <cstddef>
+#include <numeric>
+#include <ranges>
 
+#include "core/controller/control/reach_constants.h"
 #include "core/controller/event_log/disk_layout.h"
 #include "core/controller/event_log/superblock.h"
 #include "core/protocol/checksum.h"
@@ -11,7 +15,8 @@
 namespace stormmesh {
 namespace {
 
-constexpr uint32_t kSeed = 0x43414C01;  // "CAL", version 1.
+constexpr uint32_t kVersion1Seed = 0x43414C01;  // "CAL", and the version.
+constexpr uint32_t kSeed = 0x43414C02;
 // A level further above the model's is stored water.
 constexpr float kMaxOffsetM = 0.4F;
 // An offset under this many standard deviations of one reading may be the noise of their mean.
@@ -24,19 +29,48 @@ constexpr float kCorrectedDepthFraction = 0.7F;
 constexpr float kDailySwingFraction = 0.5F;
 constexpr float kMaxDailySwingM = 0.1F;
 constexpr float kStoredResolutionM = 0.01F;
+// Water behind open actuators falls by more than this height in this time. A day's swing does not.
+constexpr float kMaxSteadyFallM = 0.03F;
+constexpr Duration kSteadyTime = std::chrono::minutes(30);
 
 }  // namespace
 
 Calibration::Calibration(const SiteConfig& config, Disk& disk, uint32_t epoch)
     : config_(config), disk_(disk), starts_afresh_(epoch == 1 || config.mode == SiteMode::kShadow) {
-  std::array<uint8_t, kChecksumSize + sizeof(StoredState)> block{};
-  if (epoch > 1 && read_superblock_entry(disk, kCalibrationOffset, block, kSeed) == EntryState::kIntact) {
-    state_ = stored_state_ = WireReader(std::span(block).subspan<kChecksumSize>()).read<StoredState>();
+  if (epoch > 1) {
+    read_state();
   }
   may_have_used_leases_ = state_.shadow_epoch + 1 != epoch;
   if (!may_have_used_leases_ && config.mode == SiteMode::kShadow && config.takes_grants()) {
     state_.shadow_epoch = epoch;
   }
+}
+
+// Version 1 did not record where its offsets came from, so they count as confirmed after any shadow boot.
+void Calibration::read_state() {
+  std::array<uint8_t, kChecksumSize + sizeof(StoredState)> block{};
+  const auto decode_block = [&] {
+    return WireReader(std::span(block).subspan<kChecksumSize>()).read<StoredState>();
+  };
+  const std::span version1_block =
+      std::span(block).first(kChecksumSize + offsetof(StoredState, is_confirmed));
+  if (read_superblock_entry(disk_, kCalibrationOffset, block, kSeed) == EntryState::kIntact) {
+    state_ = decode_block();
+  } else if (read_superblock_entry(disk_, kCalibrationOffset, version1_block, kVersion1Seed) ==
+             EntryState::kIntact) {
+    state_ = decode_block();
+    state_.is_confirmed = state_.shadow_epoch > 0;
+  }
+  stored_state_ = state_;
+}
+
+void Calibration::confirm_offsets(int64_t time_ms) {
+  const float sum_m = std::accumulate(state_.offsets_m.begin(), state_.offsets_m.end(), 0.0F);
+  if (sum_m < steady_sum_m_ - kMaxSteadyFallM) {
+    steady_sum_m_ = sum_m;
+    steady_since_ms_ = time_ms;
+  }
+  state_.is_confirmed = time_ms - steady_since_ms_ >= kSteadyTime.count();
 }
 
 // Rain only raises a level, so an offset starts from the first reading and then only falls.
@@ -63,9 +97,18 @@ void Calibration::update_offsets(const Sample& sample) {
     has_offsets_ |= get_offset_m(gauge) > 0;
     needs_storing |= std::fabs(get_offset_m(gauge) - stored_state_.offsets_m[gauge]) > kStoredResolutionM;
   }
-  if (needs_storing) {
+  if (config_.mode == SiteMode::kShadow) {
+    confirm_offsets(sample.time_ms);
+  }
+  if (needs_storing || (has_offsets_ && state_.is_confirmed != stored_state_.is_confirmed)) {
     store_state();
   }
+}
+
+bool Calibration::has_large_unconfirmed_offset() const {
+  return !are_offsets_confirmed() &&
+         std::ranges::any_of(std::views::iota(size_t{0}, kMaxGaugeCount),
+                             [&](size_t gauge) { return get_offset_m(gauge) > kMaxGaugeErrorM; });
 }
 
 float Calibration::get_offset_m(size_t gauge) const {
@@ -86,7 +129,7 @@ float Calibration::compute_correction_m(size_t gauge) const {
 
 // Losing this write leaves a site as if it had never been in shadow mode, which keeps every promise.
 void Calibration::store_state() {
-  StoredState state{.shadow_epoch = state_.shadow_epoch};
+  StoredState state = state_;
   for (size_t gauge = 0; gauge < kMaxGaugeCount; ++gauge) {
     state.offsets_m[gauge] = get_offset_m(gauge);
   }
