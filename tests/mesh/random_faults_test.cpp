@@ -40,6 +40,21 @@ std::vector<TestSite> draw_tree(Random& random, bool is_deep) {
   return sites;
 }
 
+// The first branch of `config` has a pipe, the first two share the next one, and so on.
+std::vector<BottleneckConfig> draw_bottlenecks(Random& random, const SiteConfig& config) {
+  std::vector<BottleneckConfig> pipes;
+  BottleneckConfig pipe;
+  for (const NeighbourConfig& branch : config.neighbours) {
+    if (branch.takes_leases) {
+      pipe.branch_mask = 2 * pipe.branch_mask + 1;
+      pipe.assured_mlps += branch.share_mlps;
+      pipe.capacity_mlps = pipe.assured_mlps * (random.draw_bool(0.3) ? 1 : random.draw_between(1, 2));
+      pipes.push_back(pipe);
+    }
+  }
+  return pipes;
+}
+
 void change_load(Random& random, const SiteConfig& config, TestNetwork::Site& site) {
   Publication& publication = site.publication;
   const auto draw_flow = [&](double scale) {
@@ -48,6 +63,7 @@ void change_load(Random& random, const SiteConfig& config, TestNetwork::Site& si
   };
   publication.offer_mlps = random.draw_bool(0.5) ? config.share_mlps : draw_flow(3);
   site.demand_mlps = config.actuators.empty() ? 0 : draw_flow(4);
+  publication.inflow_m3s = config.bottlenecks.empty() ? 0 : convert_to_m3s(draw_flow(1.5));
   publication.pressure = random.draw_index(kFullPressure);
   publication.urgency = random.draw_bool(0.7) ? Urgency::kStorm : static_cast<Urgency>(random.draw_index(2));
 }
@@ -109,11 +125,15 @@ void rest_and_wake(Random& random, TestNetwork& network, size_t site_count) {
 }
 
 // A deep tree has fewer faults for each site, or no loan would ever cross it.
-void run_seed(uint64_t seed, bool is_deep, size_t& reissued_loan_count, bool may_rest = false) {
+void run_seed(uint64_t seed, bool is_deep, size_t& reissued_loan_count, bool may_rest = false,
+              bool has_bottlenecks = false) {
   Random random(seed);
   const std::vector<TestSite> sites = draw_tree(random, is_deep);
-  const TestTree tree(sites, {},
-                      Duration(random.draw_bool(0.8) ? 120'000 : 20'000 + random.draw_index(400'000)));
+  TestTree tree(sites, {}, Duration(random.draw_bool(0.8) ? 120'000 : 20'000 + random.draw_index(400'000)));
+  std::vector<std::vector<BottleneckConfig>> bottlenecks(has_bottlenecks ? sites.size() : 0);
+  for (size_t site = 0; site < bottlenecks.size(); ++site) {
+    tree.get_config(site).bottlenecks = bottlenecks[site] = draw_bottlenecks(random, tree.get_config(site));
+  }
   TestNetwork network(tree, seed,
                       {.loss = random.draw_between(0, 0.5),
                        .duplication = random.draw_between(0, 0.2),
@@ -163,6 +183,13 @@ TEST(RandomFaults, P1AndP4HoldAndEverySiteRecovers) {
   size_t reissued_loan_count = 0;
   for (uint64_t seed = 1; seed <= get_seed_count(); ++seed) {
     run_seed(seed, false, reissued_loan_count);
+  }
+}
+
+TEST(RandomFaults, P4HoldsAtSharedPipes) {
+  size_t reissued_loan_count = 0;
+  for (uint64_t seed = 1; seed <= get_seed_count() / 2; ++seed) {
+    run_seed(seed, seed % 16 == 0, reissued_loan_count, /*may_rest=*/false, /*has_bottlenecks=*/true);
   }
 }
 

@@ -200,6 +200,18 @@ void TestNetwork::check_leases(size_t index, int64_t time_ms) {
     report_violation(time_ms, index,
                      fmt::format("P4: branches hold {} of {}", held_mlps, site.traced_offer_mlps));
   }
+  for (const BottleneckConfig& pipe : config.bottlenecks) {
+    uint64_t piped_mlps = 0;
+    uint32_t mask = pipe.branch_mask;
+    for (const NeighbourConfig& branch : config.neighbours) {
+      piped_mlps += branch.takes_leases && (mask & 1) != 0 ? sites_[branch.site].traced_allocation_mlps : 0;
+      mask >>= branch.takes_leases ? 1 : 0;
+    }
+    if (piped_mlps > pipe.capacity_mlps) {
+      report_violation(time_ms, index,
+                       fmt::format("P4: branches hold {} of a pipe of {}", piped_mlps, pipe.capacity_mlps));
+    }
+  }
   if (is_lease_relay(config) && site.traced_offer_mlps > site.traced_allocation_mlps) {
     report_violation(
         time_ms, index,

@@ -158,6 +158,26 @@ void Capacities::add_bypassed_flows() {
   }
 }
 
+double Capacities::compute_grantable_flow_m3s(uint32_t node, double limit_elevation_m) const {
+  constexpr double kToleranceFactor = 1.15;
+  const double capacity_m3s = capacities_m3s_[node];
+  const Node& origin = city_.model.nodes[node];
+  const double limit_m =
+      std::min(limit_elevation_m - origin.invert_m, origin.max_depth_m + origin.surcharge_depth_m);
+  return std::clamp(estimate_outflow_m3s(node, limit_m) / kToleranceFactor, capacity_m3s / kToleranceFactor,
+                    capacity_m3s);
+}
+
+void Capacities::tabulate_outflows(uint32_t node, ReachConfig& reach) const {
+  const double capacity_m3s = reach.outlet_flow_m3s;
+  const double factor =
+      std::max(1.0, capacity_m3s / std::max(1e-6, estimate_outflow_m3s(node, reach.full_depth_m)));
+  reach.outflows_m3s = tabulate_function(0, reach.full_depth_m, [&](double depth_m) {
+    return std::min({capacity_m3s, factor * estimate_outflow_m3s(node, depth_m),
+                     interpolate_observed_flow_m3s(node, depth_m)});
+  });
+}
+
 void Capacities::describe_outlet(uint32_t node, ReachConfig& reach) const {
   double capacity_m3s = capacities_m3s_[node];
   for (uint32_t next = tree_.get_next_node(node);
@@ -168,12 +188,7 @@ void Capacities::describe_outlet(uint32_t node, ReachConfig& reach) const {
   if (reach.volumes_m3.values.back() == 0) {
     return;
   }
-  const double factor =
-      std::max(1.0, capacity_m3s / std::max(1e-6, estimate_outflow_m3s(node, reach.full_depth_m)));
-  reach.outflows_m3s = tabulate_function(0, reach.full_depth_m, [&](double depth_m) {
-    return std::min({capacity_m3s, factor * estimate_outflow_m3s(node, depth_m),
-                     interpolate_observed_flow_m3s(node, depth_m)});
-  });
+  tabulate_outflows(node, reach);
 
   double fraction = kMinSaturationFraction;
   const double saturated_m3s = kSaturatedFlowFraction * capacity_m3s;

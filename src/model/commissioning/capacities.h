@@ -19,6 +19,12 @@ class Capacities {
 
   // Sets the outlet's capacity, its table of flows and its saturation. Needs `full_depth_m`.
   void describe_outlet(uint32_t node, ReachConfig& reach) const;
+  // Sets only the table of flows. Needs `full_depth_m` and `outlet_flow_m3s`.
+  void tabulate_outflows(uint32_t node, ReachConfig& reach) const;
+
+  // The part of the capacity that stays under `limit_elevation_m` even if the sites upstream exceed their
+  // grants by P4's metering tolerance.
+  double compute_grantable_flow_m3s(uint32_t node, double limit_elevation_m) const;
 
  private:
   bool is_outlet(uint32_t node, uint32_t link) const;

@@ -19,7 +19,7 @@ struct SiteTopology {
   uint16_t owner_hop_count = 0;
 };
 
-// Move-only, because `sites` point into `tuning`, `actuators` and `neighbours`.
+// Move-only, because `sites` point into `tuning`, `actuators`, `neighbours` and `bottlenecks`.
 struct Commissioning {
   std::vector<SiteConfig> sites;  // In the order of City::sites, as is `topology`.
   std::vector<SiteTopology> topology;
@@ -27,6 +27,7 @@ struct Commissioning {
   std::unique_ptr<const ControlTuning> tuning;
   std::vector<ActuatorConfig> actuators;
   std::vector<NeighbourConfig> neighbours;
+  std::vector<std::vector<BottleneckConfig>> bottlenecks;  // By site.
   std::vector<std::string> notes;      // A sentence for each actuator that is left to the model.
   std::vector<SiteIndex> noted_sites;  // The site of each of `notes`.
   // By site: a node that its full storage would flood more in the design storm, or else kNoIndex.

@@ -10,7 +10,7 @@ STORMMESH_NAMES(ServiceState, "standby", "active", "retired")
 STORMMESH_FIELDS(TotaliserMeter, index, name, revision, generation)
 STORMMESH_FIELDS(ControllerConfig, format_version, name, state, state_directory, added_spool_capacity,
                  actuator_names, totaliser_names, river_totalisers, totaliser_meters, program, modbus, site,
-                 tuning, actuators, neighbours, keys, links, revocations)
+                 tuning, actuators, neighbours, bottlenecks, keys, links, revocations)
 
 namespace {
 
@@ -40,6 +40,11 @@ double count_elements(const auto& values) { return static_cast<double>(values.si
 // A dry_run_depth_m of -1 marks a pump that cannot run dry.
 std::string find_config_error(const ActuatorLimits& limits) {
   return find_broken_bound({{"dry_run_depth_m", limits.dry_run_depth_m, -1, kMaxDepthM}});
+}
+
+std::string find_config_error(const BottleneckConfig& pipe) {
+  return find_broken_bound(
+      {{"assured_mlps", static_cast<double>(pipe.assured_mlps), 0, static_cast<double>(pipe.capacity_mlps)}});
 }
 
 std::string find_config_error(const PoolTable& table) {
@@ -114,8 +119,10 @@ void ControllerConfig::set_site_config(const SiteConfig& config) {
   tuning = *std::exchange(site.tuning, nullptr);
   actuators.assign(config.actuators.begin(), config.actuators.end());
   neighbours.assign(config.neighbours.begin(), config.neighbours.end());
+  bottlenecks.assign(config.bottlenecks.begin(), config.bottlenecks.end());
   site.actuators = {};
   site.neighbours = {};
+  site.bottlenecks = {};
 }
 
 SiteConfig ControllerConfig::make_site_config() const {
@@ -124,6 +131,7 @@ SiteConfig ControllerConfig::make_site_config() const {
   config.tuning = &tuning;
   config.actuators = actuators;
   config.neighbours = neighbours;
+  config.bottlenecks = bottlenecks;
   return config;
 }
 

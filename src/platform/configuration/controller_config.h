@@ -40,10 +40,11 @@ struct ControllerConfig {
   std::vector<TotaliserMeter> totaliser_meters;
   ProgramConfig program;
   PlcSettings modbus;
-  SiteConfig site;  // Without what it points to, which is in the next three members.
+  SiteConfig site;  // Without what it points to, which is in the next four members.
   ControlTuning tuning;
   std::vector<ActuatorConfig> actuators;
   std::vector<NeighbourConfig> neighbours;
+  std::vector<BottleneckConfig> bottlenecks;
   SiteKeyRing keys;
   std::vector<LinkPeer> links;
   std::vector<Revocation> revocations;

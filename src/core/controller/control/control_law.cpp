@@ -30,6 +30,7 @@ Publication make_blind_publication(const SiteConfig& config, bool is_suspect) {
         convert_to_mlps(std::max(reach.dry_flow_m3s, reach.outlet_flow_m3s / (1 + kMeteringFraction / 2))));
   }
   return {.offer_mlps = offer_mlps,
+          .inflow_m3s = config.bottlenecks.empty() ? 0 : INFINITY,
           .flows = {.demand = DemandCurve::make_constant(
                         std::min(convert_to_m3s(config.share_mlps), config.reach.dry_flow_m3s))}};
 }
@@ -54,8 +55,8 @@ ControlLaw::ControlLaw(const SiteConfig& config, Arena& arena)
       level_monitor_(config),
       config_(config) {}
 
-// A relay sleeps below its onset. An actuator site sleeps between decisions while the level is steady.
-// Other owners are few, and take every sample.
+// A relay without bottlenecks sleeps below its onset. Other relays, and actuator sites between their
+// decisions, sleep while the level is steady. Other owners are few, and take every sample.
 void ControlLaw::update_fields(const Sample& sample, bool is_suspect, const MeshView& view) {
   if (is_suspect) {
     quiet_high_m_ = -INFINITY;
@@ -67,7 +68,9 @@ void ControlLaw::update_fields(const Sample& sample, bool is_suspect, const Mesh
     publication_.pressure =
         convert_to_pressure((sample.depth_m - onset_m) / std::max(limit_m - onset_m, kMinQuietBandM));
     set_quiet_depth(sample.depth_m);
-    if (sample.depth_m <= onset_m) {
+    if (!config_.bottlenecks.empty()) {
+      publication_.inflow_m3s = config_.reach.outflows_m3s.interpolate(sample.depth_m);
+    } else if (sample.depth_m <= onset_m) {
       quiet_low_m_ = -INFINITY;
       quiet_high_m_ = onset_m;
     }
@@ -87,6 +90,9 @@ void ControlLaw::run_owner_law(const Sample& sample, const MeshView& view, Propo
     owner_->decide(sample, assume_loan(view, publication_.flows.demand), proposal, publication_);
   } else {
     owner_->decide(sample, view, proposal, publication_);
+  }
+  if (!config_.bottlenecks.empty()) {
+    publication_.inflow_m3s = owner_->get_state().local_inflow_m3s + view.upstream.mean_release_m3s;
   }
   const ReachConfig& reach = config_.reach;
   const bool is_island_overflow =

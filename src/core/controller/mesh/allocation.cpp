@@ -25,9 +25,10 @@ struct Award {
 float raise_awards(float available_m3s, std::span<const Claim> claims, std::span<Award> awards,
                    const auto& get_limit_m3s) {
   const auto get_deficit_m3s = [&](size_t index) {
-    return claims[index].demand != nullptr
-               ? std::max(0.0F, get_limit_m3s(claims[index]) - awards[index].demand_m3s)
-               : 0;
+    return claims[index].demand != nullptr ? std::max(0.0F, std::min(get_limit_m3s(claims[index]),
+                                                                     convert_to_m3s(claims[index].max_mlps)) -
+                                                                awards[index].demand_m3s)
+                                           : 0;
   };
   float deficit_m3s = 0;
   for (size_t index = 0; index < claims.size(); ++index) {
@@ -50,7 +51,9 @@ float meet_demands(float offer_m3s, Pressure pressure, std::span<const Claim> cl
     awards[index].demand_m3s = claim.demand != nullptr ? 0 : convert_to_m3s(claim.share_mlps);
     silent_m3s += awards[index].demand_m3s;
     if (claim.demand != nullptr) {
-      total += *claim.demand;
+      DemandCurve demand = *claim.demand;
+      demand.clamp_flows(-INFINITY, convert_to_m3s(claim.max_mlps));
+      total += demand;
     }
   }
   float available_m3s = std::max(0.0F, offer_m3s - silent_m3s);
@@ -71,9 +74,10 @@ void add_headroom(float spare_m3s, std::span<const Claim> claims, std::span<Awar
   float total_m3s = 0;
   for (size_t index = 0; index < claims.size(); ++index) {
     Award& award = awards[index];
-    award.headroom_m3s =
-        std::max(convert_to_m3s(claims[index].share_mlps), kHeadroomFactor * award.demand_m3s) -
-        award.demand_m3s;
+    const float limit_m3s =
+        std::min(std::max(convert_to_m3s(claims[index].share_mlps), kHeadroomFactor * award.demand_m3s),
+                 convert_to_m3s(claims[index].max_mlps));
+    award.headroom_m3s = std::max(0.0F, limit_m3s - award.demand_m3s);
     total_m3s += award.headroom_m3s;
   }
   if (total_m3s > spare_m3s) {
@@ -105,12 +109,13 @@ void allocate_offer(uint32_t offer_mlps, Pressure pressure, std::span<Claim> cla
   const auto get_target_mlps = [&](size_t index, bool may_keep) {
     const Award& award = awards[index];
     const Claim& claim = claims[index];
-    if (may_keep && is_close_enough(award, claim)) {
+    if (may_keep && claim.target_mlps <= claim.max_mlps && is_close_enough(award, claim)) {
       return claim.target_mlps;
     }
-    return is_share(award, claim)
-               ? claim.share_mlps
-               : convert_to_mlps(kRoundingFactor * (award.demand_m3s + award.headroom_m3s));
+    return std::min(claim.max_mlps,
+                    is_share(award, claim)
+                        ? claim.share_mlps
+                        : convert_to_mlps(kRoundingFactor * (award.demand_m3s + award.headroom_m3s)));
   };
   uint64_t kept_sum_mlps = 0;
   for (size_t index = 0; index < claims.size(); ++index) {

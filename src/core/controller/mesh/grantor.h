@@ -10,6 +10,7 @@
 #include <span>
 
 #include "core/controller/arena.h"
+#include "core/controller/mesh/bottlenecks.h"
 #include "core/controller/mesh/branch_account.h"
 #include "core/controller/mesh/flow_schedule.h"
 #include "core/controller/mesh/timing.h"
@@ -31,6 +32,7 @@ struct Branch {
   BranchFlows flows;                            // Without a report: see Grantor::estimate_silent_flows.
   float uncontrolled_m3s = 0;             // What it would release under the hardware, by its last report.
   uint32_t target_mlps = 0;               // From the last allocation.
+  uint32_t max_mlps = UINT32_MAX;         // Its part of the bottlenecks on its way, in that allocation.
   FrameHeader report_header{.epoch = 1};  // Grants echo its epoch.
   SiteIndex site = kNoSite;
   uint8_t storm_site_count = 0;
@@ -54,6 +56,13 @@ class Grantor {
 
   bool can_grant(Instant now) const { return now >= recovery_end_; }
 
+  // Before issue_grants, with Publication::inflow_m3s.
+  void record_inflow(Instant now, float inflow_m3s) {
+    if (bottlenecks_ != nullptr &&
+        bottlenecks_->record_runoff(now, inflow_m3s - total_flows_.mean_release_m3s)) {
+      are_targets_current_ = false;
+    }
+  }
   // Grants from `offer`, backed by a sample or a lease from `sampled_at`, which never decreases.
   // `sequence` numbers the next frame. Requires can_grant(now).
   void issue_grants(Instant now, uint32_t sequence, Offer offer, Instant sampled_at);
@@ -109,6 +118,7 @@ class Grantor {
   void lower_offer(Instant now, uint32_t offer_mlps, Instant sampled_at);
 
   Branch* branches_;          // In the order of the neighbours.
+  Bottlenecks* bottlenecks_;  // Null without any.
   uint32_t branch_mask_ = 0;  // A bit for each of those neighbours.
   static_assert(kMaxNeighbours <= 32);
   uint8_t branch_count_ = 0;

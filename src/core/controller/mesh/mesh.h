@@ -25,10 +25,12 @@ class Mesh {
   // After each cycle's commands, if its level reading is valid. Otherwise the last publication expires. A
   // site without branches may leave out samples between its decisions.
   void publish(Instant now, Instant sampled_at, const Publication& publication) {
-    const bool has_new_pressure = is_in_lease_tree_ && publication.pressure != pressure_;
-    if (!is_idle_ || has_new_pressure || publication.urgency != Urgency::kDryWeather ||
+    const bool has_new_level =
+        is_in_lease_tree_ && (publication.pressure != pressure_ || publication.inflow_m3s != inflow_m3s_);
+    if (!is_idle_ || has_new_level || publication.urgency != Urgency::kDryWeather ||
         publication.rain_level != kUnknownRain) {
       pressure_ = publication.pressure;
+      inflow_m3s_ = publication.inflow_m3s;
       node_.publish(now, sampled_at, publication);
       copy_node_state();
     } else {
@@ -70,8 +72,8 @@ class Mesh {
   // Whether an order keeps a branch's flow under that of dry weather.
   bool is_inflow_cut() const { return node_.is_inflow_cut(); }
 
-  // Whether publish has nothing to do while the site's pressure stays the same and it raises no alert.
-  // Once true, it stays true, whatever frames are received or built.
+  // Whether publish has nothing to do while the site's pressure and inflow stay the same and it raises no
+  // alert. Once true, it stays true, whatever frames are received or built.
   bool is_idle() const { return is_idle_; }
 
   // `waited` runs from build_frame at the sender. Ignores a malformed frame.
@@ -121,7 +123,9 @@ class Mesh {
   uint32_t lease_version_ = 0;
   bool is_idle_ = false;
   bool is_in_lease_tree_;
-  Pressure pressure_ = 0;  // The last that the node has.
+  // The last that the node has.
+  Pressure pressure_ = 0;
+  float inflow_m3s_ = 0;
 };
 
 }  // namespace stormmesh
