@@ -41,7 +41,7 @@ SiteStorage classify_site(const City& city, const Commissioning& commissioning, 
   }
   const uint32_t harmed_node = commissioning.harmed_nodes[config.site];
   const float design_mm_per_h = read_control_tuning(city.scenario).design_storm_mm_per_h;
-  if (config.takes_grants()) {
+  if (config.can_store()) {
     storage.storage_class = config.rain.needs_permit ? StorageClass::kUnderPermit : StorageClass::kAlways;
     storage.volume_m3 = config.reach.volumes_m3.interpolate(config.reach.full_depth_m);
     storage.revoking_mm_per_h = kRainLevelsMmPerH[config.rain.revoking_level];
@@ -59,10 +59,8 @@ SiteStorage classify_site(const City& city, const Commissioning& commissioning, 
     if (config.mode == SiteMode::kShadow) {
       notes.emplace_back("In shadow mode it only logs what it would do.");
     }
-  } else if (notes.empty()) {
-    notes.emplace_back("Its actuators only divert water.");
   }
-  storage.lacks_permit = !config.takes_grants() && harmed_node != kNoIndex;
+  storage.lacks_permit = !config.can_store() && harmed_node != kNoIndex;
   if (storage.lacks_permit) {
     storage.volume_m3 = commissioning.tried_volumes_m3[config.site];
   }

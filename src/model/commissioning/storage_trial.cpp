@@ -43,12 +43,12 @@ std::vector<uint32_t> run_storage_trial(const City& city, const DrainageTree& tr
                                         std::span<const SiteConfig> sites, double design_storm_mm_per_h,
                                         WorkerPool& pool) {
   std::vector nodes_by_site(sites.size(), kNoIndex);
-  if (design_storm_mm_per_h == 0 || std::ranges::none_of(sites, &SiteConfig::takes_grants)) {
+  if (design_storm_mm_per_h == 0 || std::ranges::none_of(sites, &SiteConfig::can_store)) {
     return nodes_by_site;
   }
   SiteList storing_sites;
   for (const SiteConfig& config : sites) {
-    if (config.takes_grants()) {
+    if (config.can_store()) {
       storing_sites.push_back(&config);
     }
   }

@@ -69,7 +69,7 @@ class StorageHolder {
     for (size_t index = 0; index < actuators_.size(); ++index) {
       const ActuatorConfig& actuator = actuators_[index];
       const bool is_gate = actuator.limits.kind == ActuatorKind::kGate;
-      if (actuator.takes_grants() && (is_gate || opening == 0 || opening == 1)) {
+      if (!actuator.is_left_to_model && (is_gate || opening == 0 || opening == 1)) {
         const float stroke_s = is_gate ? convert_to_seconds(actuator.limits.stroke) : 0;
         hydraulics.drive_link(site_.actuators[index].link, opening, stroke_s > 0 ? 1 / stroke_s : INFINITY);
       }
@@ -82,7 +82,7 @@ class StorageHolder {
       return;
     }
     for (size_t index = 0; index < actuators_.size(); ++index) {
-      if (actuators_[index].takes_grants()) {
+      if (!actuators_[index].is_left_to_model) {
         hydraulics.release_link(site_.actuators[index].link);
       }
     }

@@ -22,12 +22,13 @@ void visit_actuators(ActuatorMask mask, Visitor visitor) {
 
 // Each driver adds its own part.
 struct DriveResult {
-  float flow_m3s = 0;             // Once the new settings are reached.
-  float mean_flow_m3s = 0;        // The same, with pumps averaged over their cycles.
-  float min_allocation_m3s = 0;   // The equipment cannot release under a smaller allocation.
-  bool is_holding = false;        // The actuators pass less than they would by themselves.
-  bool is_safety = false;         // The flood level keeps the release above the allocation.
-  bool is_still_closing = false;  // The release is above the allocation until the equipment has caught up.
+  float flow_m3s = 0;              // Once the new settings are reached.
+  float mean_flow_m3s = 0;         // The same, with pumps averaged over their cycles.
+  float min_allocation_m3s = 0;    // The equipment cannot release under a smaller allocation.
+  bool is_holding = false;         // The actuators pass less than they would by themselves.
+  bool is_blocking_river = false;  // Those to the river do, above the dry range.
+  bool is_safety = false;          // The flood level keeps the release above the allocation.
+  bool is_still_closing = false;   // The release is above the allocation until the equipment has caught up.
   bool is_out_of_starts =
       false;  // P4 requires a stop after which no pump could start before the well is full.
 };

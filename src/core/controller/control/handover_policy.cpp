@@ -38,7 +38,7 @@ bool are_actuators_at_default(const SiteConfig& config, const Sample& sample) {
 bool has_pump_without_starts(const SiteConfig& config, const Sample& sample) {
   for (size_t index = 0; index < sample.actuators.size(); ++index) {
     const ActuatorConfig& actuator = config.actuators[index];
-    if (actuator.limits.kind == ActuatorKind::kPump && actuator.takes_grants() &&
+    if (actuator.limits.kind == ActuatorKind::kPump && !actuator.is_left_to_model &&
         sample.actuators[index].starts_in_last_hour >= std::max(1, actuator.limits.max_starts_per_hour - 1)) {
       return true;
     }
@@ -52,7 +52,8 @@ int64_t find_paced_restart_ms(const SiteConfig& config, const Sample& sample) {
   for (size_t index = 0; index < sample.actuators.size(); ++index) {
     const ActuatorConfig& actuator = config.actuators[index];
     const ActuatorReading& reading = sample.actuators[index];
-    if (actuator.limits.kind == ActuatorKind::kPump && actuator.takes_grants() && is_pump_running(reading)) {
+    if (actuator.limits.kind == ActuatorKind::kPump && !actuator.is_left_to_model &&
+        is_pump_running(reading)) {
       const Duration cycle =
           Duration(std::chrono::hours(1)) / std::max<int>(1, actuator.limits.max_starts_per_hour);
       restart_ms = std::max(restart_ms, reading.run_state_since_ms + std::min(cycle, kMaxPacingTime).count());
@@ -65,7 +66,7 @@ int64_t find_paced_restart_ms(const SiteConfig& config, const Sample& sample) {
 
 void HandoverPolicy::update_state(const SiteConfig& config, const Sample& sample, const MeshView& view,
                                   HandoverConditions conditions) {
-  if (config.mode == SiteMode::kLocal || !config.takes_grants()) {
+  if (config.mode == SiteMode::kLocal || !config.can_store()) {
     is_handed_over_ = config.mode == SiteMode::kLocal || conditions.permit == PermitState::kResting;
     return;
   }
@@ -99,6 +100,7 @@ void HandoverPolicy::update_state(const SiteConfig& config, const Sample& sample
   if (conditions.permit == PermitState::kResting) {
     outage_time_ = is_connected ? Duration(0) : timeout;
   }
+  has_permit_ = allows_storage(conditions.permit);
   lacks_data_ = (outage_time_ == timeout && !view.has_live_neighbour) || has_expired;
   last_pressure_ms_ = view.pressure > 0 ? sample.time_ms : last_pressure_ms_;
   // The city's own operation is the rest state.
@@ -111,11 +113,10 @@ void HandoverPolicy::update_state(const SiteConfig& config, const Sample& sample
                               std::ranges::none_of(sample.actuators, &ActuatorReading::is_driven);
   may_resume_ &= !is_resting && !has_expired && !is_revoked(conditions.permit);
   // A site that holds nothing after a boot (P4, rule 5) would shut its gates on any flow.
-  const bool can_take_over =
-      (allows_storage(conditions.permit) || (conditions.permit == PermitState::kDry && may_resume_)) &&
-      (config.mode == SiteMode::kShadow || is_root ||
-       (!view.is_awaiting_first_grant && !conditions.defers_takeover && !lacks_starts &&
-        !conditions.is_gate_exhausted));
+  const bool can_take_over = (has_permit_ || (conditions.permit == PermitState::kDry && may_resume_)) &&
+                             (config.mode == SiteMode::kShadow || is_root ||
+                              (!view.is_awaiting_first_grant && !conditions.defers_takeover &&
+                               !lacks_starts && !conditions.is_gate_exhausted));
   is_handed_over_ =
       is_revoked(conditions.permit) || sample.time_ms < takeover_at_ms_ || (needs_takeover && !can_take_over);
   may_resume_ |= !is_handed_over_ && !has_expired;
@@ -132,6 +133,11 @@ void HandoverPolicy::record_decision(int64_t time_ms, bool is_holding, bool has_
   if (lacks_data_ && is_holding && !(is_draining_ && has_low_inflow)) {
     hand_over(time_ms, kTakeoverDelay);
   }
+}
+
+void HandoverPolicy::record_refill(int64_t time_ms) {
+  may_resume_ = false;
+  hand_over(time_ms, kTakeoverDelay);
 }
 
 void HandoverPolicy::hand_over(int64_t time_ms, Duration min_duration) {

@@ -25,6 +25,10 @@ class HandoverPolicy {
   // After each decision. Past the timeout for downstream state or its permit, the site hands over in place of
   // holding water back, unless it only drains what an earlier storm has left.
   void record_decision(int64_t time_ms, bool is_holding, bool has_low_inflow);
+  // Whether its permit lets the site hold more water than it does now.
+  bool may_store() const { return has_permit_; }
+  // The site has stored more although it may not. It takes over again only once it may.
+  void record_refill(int64_t time_ms);
   // The site does not come to rest while there is pressure.
   void record_pressure(int64_t time_ms) { last_pressure_ms_ = time_ms; }
   void hand_over(int64_t time_ms, Duration min_duration);
@@ -45,6 +49,7 @@ class HandoverPolicy {
   // Since the site last controlled, it has neither come to rest nor lost its permit. So it may have water to
   // drain, and takes over again in dry weather.
   bool may_resume_ = false;
+  bool has_permit_ = true;
   bool lacks_data_ = false;
   bool is_handed_over_ = false;
 };

@@ -11,6 +11,7 @@
 #include "core/controller/control/pump_driver.h"
 #include "core/controller/control/rain_permit.h"
 #include "core/controller/control/reach_estimator.h"
+#include "core/controller/control/refill_monitor.h"
 #include "core/controller/exchange.h"
 #include "core/protocol/site_config.h"
 
@@ -68,6 +69,7 @@ class OwnerLaw {
   Market market_;
   RainPermit permit_;
   HandoverPolicy handover_policy_;
+  RefillMonitor refill_monitor_;
   int64_t decided_at_ms_ = kNeverMs;
 
   Outlet sewer_;
