@@ -1,4 +1,4 @@
-// P4: each of the six parts can fail.
+// P4: each part can fail.
 
 #include <gmock/gmock.h>
 
@@ -77,6 +77,13 @@ TEST_F(GrantCheckerTest, GroupsViolationsByKindAndSiteBeyondTheExamples) {
             std::tuple(ViolationKind::kExcessAllocation, "relay", 30, 1000, 30'000));
   EXPECT_THAT(group.first_example, HasSubstr("hold 201 L/s"));
   EXPECT_EQ(report.violation_count, 30);
+}
+
+TEST_F(GrantCheckerTest, BranchesHoldNoMoreThanAPipeThatTheyShare) {
+  manifest.sites[kRelay].shared_pipes = {{"Trunk", 170, {kGate, kPump}}};
+  EXPECT_THAT(check().examples, IsEmpty());
+  manifest.sites[kRelay].shared_pipes[0].capacity_lps = 169;
+  EXPECT_THAT(check().examples, ElementsAre(HasSubstr("hold 200 L/s of the pipe Trunk")));
 }
 
 TEST_F(GrantCheckerTest, RelayOffersNoMoreThanItHolds) {

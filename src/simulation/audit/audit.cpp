@@ -25,9 +25,18 @@ std::optional<std::filesystem::path> find_historian(Directories directories) {
   return std::nullopt;
 }
 
-// One scan of the historian serves P2 and sums the overflow records for P3.
+void collect_permit_change(const Record& record, std::vector<audit::PermitChange>& changes) {
+  if (record.kind == RecordKind::kPermit || record.kind == RecordKind::kBoot) {
+    const PermitState state{record.detail};
+    changes.push_back({record.time_ms, record.kind == RecordKind::kPermit &&
+                                           (state == PermitState::kDry || state == PermitState::kExpired)});
+  }
+}
+
+// One scan of the historian serves P2, sums the overflow records for P3, and collects the permits for P4.
 audit::LogReport audit_log(const audit::AuditInput& input, const std::filesystem::path& historian_path,
-                           audit::LoggedSpill& total_spill) {
+                           audit::LoggedSpill& total_spill,
+                           std::vector<std::vector<audit::PermitChange>>& permit_changes) {
   const AuditManifest& manifest = input.manifest;
   const HistorianReader historian(historian_path);
   const Catalogue catalogue = historian.read_catalogue();
@@ -36,10 +45,12 @@ audit::LogReport audit_log(const audit::AuditInput& input, const std::filesystem
                                  catalogue.size(), manifest.sites.size()));
   }
   std::vector<audit::LoggedSpill> site_spills(catalogue.size());
+  permit_changes.resize(catalogue.size());
   const auto scan_records = [&](audit::SiteRange range, const RecordVisitor& check_record) {
     HistorianReader(historian_path)
         .scan_records_by_arrival(range.begin, range.end - 1, [&](const StoredRecord& stored) {
           check_record(stored);
+          collect_permit_change(stored.record, permit_changes[stored.site]);
           if (stored.record.kind == RecordKind::kOverflow) {
             audit::LoggedSpill& spill = site_spills[stored.site];
             const bool is_river = catalogue[stored.site].totalisers.at(stored.record.asset).is_river;
@@ -56,6 +67,14 @@ audit::LogReport audit_log(const audit::AuditInput& input, const std::filesystem
     total_spill.record_count += spill.record_count;
     total_spill.negative_count += spill.negative_count;
   }
+  for (size_t site = 0; site < permit_changes.size(); ++site) {
+    // Such a log may lack a permit, or date it wrongly.
+    const ClockSteps& steps = manifest.sites[site].clock_steps;
+    if (std::ranges::binary_search(report.sites_with_losses, site) || steps.lead_ms + steps.lag_ms > 0) {
+      permit_changes[site].clear();
+    }
+    std::ranges::stable_sort(permit_changes[site], {}, &audit::PermitChange::time_ms);
+  }
   return report;
 }
 
@@ -64,14 +83,15 @@ void audit_controllers(const audit::AuditInput& input, AuditReport& report) {
   safety = audit::check_safety(input);
   std::optional<audit::LoggedSpill> logged_spill;
   std::optional<audit::KnownOrders> orders;
+  std::vector<std::vector<audit::PermitChange>> permit_changes;
   if (const std::optional<std::filesystem::path> path = find_historian(input.directories)) {
-    audit::LogReport log_report = audit_log(input, *path, logged_spill.emplace());
+    audit::LogReport log_report = audit_log(input, *path, logged_spill.emplace(), permit_changes);
     log = std::move(log_report.promise);
     report.acknowledged_losses = std::move(log_report.acknowledged_losses);
     orders = {HistorianReader(*path).read_orders(), std::move(log_report.sites_with_losses)};
   }
   conservation = audit::check_conservation(input, logged_spill);
-  grants = audit::check_grants(input, orders);
+  grants = audit::check_grants(input, orders, permit_changes);
   if (!logged_spill) {
     for (PromiseReport* promise : {&log, &conservation, &grants}) {
       promise->missing_evidence.emplace_back("no directory holds historian.sqlite");

@@ -54,7 +54,14 @@ struct KnownOrders {
   std::vector<SiteIndex> sites_with_losses;  // Ascending. An order for one of these may have been lost.
 };
 
-// `orders` is empty if the historian's database is missing.
-PromiseReport check_grants(const AuditInput& input, const std::optional<KnownOrders>& orders);
+// A record of a site's permit, or of a boot, after which the permit is unknown.
+struct PermitChange {
+  int64_t time_ms = 0;
+  bool lacks_permit = false;
+};
+
+// `orders` is empty if the historian's database is missing. `permit_changes` are by site, in order of time.
+PromiseReport check_grants(const AuditInput& input, const std::optional<KnownOrders>& orders,
+                           std::span<const std::vector<PermitChange>> permit_changes = {});
 
 }  // namespace stormmesh::audit

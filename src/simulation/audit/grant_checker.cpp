@@ -1,5 +1,6 @@
-// P4, in six parts: the allocations at a site sum to no more than its offer; a relay's offer is within its
-// own allocation; and those in offer_checker.h, release_checker.h and handover_checker.h.
+// P4, in eight parts: the allocations at a site sum to no more than its offer, or than a pipe that they
+// share; a relay's offer is within its own allocation; and those in offer_checker.h, release_checker.h,
+// handover_checker.h and refill_checker.h.
 
 #include <algorithm>
 #include <vector>
@@ -11,6 +12,7 @@
 #include "simulation/audit/offer_checker.h"
 #include "simulation/audit/operator_spans.h"
 #include "simulation/audit/permit_checker.h"
+#include "simulation/audit/refill_checker.h"
 #include "simulation/audit/release_checker.h"
 #include "simulation/audit/rest_checker.h"
 
@@ -22,8 +24,10 @@ constexpr double kMillilitresPerLitre = 1000;
 
 // What all threads share.
 struct GrantEvidence {
-  GrantEvidence(const AuditInput& input, std::vector<std::vector<TimeSpan>> site_operator_spans)
+  GrantEvidence(const AuditInput& input, std::vector<std::vector<TimeSpan>> site_operator_spans,
+                std::span<const std::vector<PermitChange>> site_permit_changes)
       : manifest(input.manifest),
+        permit_changes(site_permit_changes),
         offers(input.directories),
         allocations(input.directories),
         releases(input.directories),
@@ -53,7 +57,16 @@ struct GrantEvidence {
     });
   }
 
+  RefillChecker make_refill_checker(SiteIndex site) const {
+    if (!manifest.forbids_refills() || site >= permit_changes.size() ||
+        site >= manifest.permits.sites.size()) {
+      return {manifest.sites[site], {}, {}};
+    }
+    return {manifest.sites[site], manifest.permits.sites[site], permit_changes[site]};
+  }
+
   const AuditManifest& manifest;
+  std::span<const std::vector<PermitChange>> permit_changes;
   EvidenceRows<OfferRow> offers;
   EvidenceRows<AllocationRow> allocations;
   EvidenceRows<ReleaseRow> releases;
@@ -74,8 +87,8 @@ struct GrantEvidence {
 };
 
 struct GrantFindings {
-  Findings leases;      // Parts 1, 2 and 5, which need no gauge.
-  Findings true_flows;  // Parts 3 and 4.
+  Findings leases;      // Parts 1, 2, 5 and 7, which need no gauge.
+  Findings true_flows;  // Parts 3, 4 and 8.
   Findings causes;      // Part 6, rain permits and orders.
   ReleaseTotals totals;
   int64_t site_count_without_leases = 0;
@@ -141,7 +154,8 @@ class SiteChecker {
         draw_spans_(evidence.draw_spans[index]),
         forecast_spans_(evidence.forecast_spans[index]),
         offer_checker_(evidence.manifest, site_, evidence.offer_lookbacks_ms[index]),
-        release_checker_(evidence.manifest, site_, evidence.upstream_bursts_l[index]) {}
+        release_checker_(evidence.manifest, site_, evidence.upstream_bursts_l[index]),
+        refill_checker_(evidence.make_refill_checker(index)) {}
 
   void check_window(const Window& window) {
     check_allocations(window);
@@ -188,18 +202,41 @@ class SiteChecker {
     for (int64_t next_ms = advance_to(branches.empty() && offer_.rows.empty() ? INT64_MAX : INT64_MIN);
          next_ms != INT64_MAX;) {
       const int64_t time_ms = std::exchange(next_ms, advance_to(next_ms));
-      int64_t sum_mlps = 0;
-      for (size_t index = 0; index < branches.size(); ++index) {
-        // The last row of a branch whose later rows are lost says nothing about the present.
-        sum_mlps += evidence_.are_leases_known(branches[index], time_ms, time_ms)
-                        ? branch_allocations_[index].flow_mlps
-                        : 0;
-      }
+      const int64_t sum_mlps = sum_allocations_mlps(time_ms, [](SiteIndex) { return true; });
+      check_shared_pipes(time_ms);
       if (offer_.has_flow && evidence_.are_leases_known(index_, time_ms, time_ms)) {
         check_offer(time_ms, sum_mlps);
       } else if (offer_.has_flow || sum_mlps > 0) {
         ++result_.totals.unchecked_count;
         has_unbacked_branches_ = true;
+      }
+    }
+  }
+
+  int64_t sum_allocations_mlps(int64_t time_ms, const auto& is_selected) const {
+    const std::vector<SiteIndex>& branches = evidence_.branches[index_];
+    int64_t sum_mlps = 0;
+    for (size_t index = 0; index < branches.size(); ++index) {
+      // The last row of a branch whose later rows are lost says nothing about the present.
+      if (is_selected(branches[index]) && evidence_.are_leases_known(branches[index], time_ms, time_ms)) {
+        sum_mlps += branch_allocations_[index].flow_mlps;
+      }
+    }
+    return sum_mlps;
+  }
+
+  void check_shared_pipes(int64_t time_ms) {
+    for (const AuditedPipe& pipe : site_.shared_pipes) {
+      const double sum_lps =
+          sum_allocations_mlps(
+              time_ms, [&](SiteIndex branch) { return std::ranges::binary_search(pipe.branches, branch); }) /
+          kMillilitresPerLitre;
+      result_.leases.count_checks();
+      if (sum_lps > add_metering_tolerance(pipe.capacity_lps)) {
+        result_.leases.add_violation(
+            {ViolationKind::kExcessAllocation, site_.name, time_ms},
+            "{} branches of {} hold {} L/s of the pipe {}, which passes at most {:.1f} L/s",
+            pipe.branches.size(), site_.name, sum_lps, pipe.name, pipe.capacity_lps);
       }
     }
   }
@@ -278,6 +315,7 @@ class SiteChecker {
                has_release_allocation_ && evidence_.are_leases_known(index_, start_ms, row.time_ms),
            .is_cloudburst = overlaps_minute(cloudburst_spans_, row.time_ms)},
           result_.true_flows);
+      refill_checker_.check_release(evidence_.permit_checker, row, result_.true_flows);
       ++release_count_;
     }
     consume_rows(allocations, INT64_MAX, set_allocation);
@@ -318,6 +356,7 @@ class SiteChecker {
   std::span<const TimeSpan> forecast_spans_;
   OfferChecker offer_checker_;
   ReleaseChecker release_checker_;
+  RefillChecker refill_checker_;
   HandoverChecker handover_checker_;
   RestChecker rest_checker_;
   std::vector<HandoverRow> pending_handovers_;
@@ -420,9 +459,10 @@ PromiseReport make_report(const GrantFindings& result) {
 
 }  // namespace
 
-PromiseReport check_grants(const AuditInput& input, const std::optional<KnownOrders>& orders) {
+PromiseReport check_grants(const AuditInput& input, const std::optional<KnownOrders>& orders,
+                           std::span<const std::vector<PermitChange>> permit_changes) {
   GrantFindings total;
-  const GrantEvidence evidence(input, find_operator_spans(input, orders, total.causes));
+  const GrantEvidence evidence(input, find_operator_spans(input, orders, total.causes), permit_changes);
   check_overflow_shares(input.manifest, total.leases);
   for (const GrantFindings& part :
        check_site_ranges(input.manifest.sites.size(), input.thread_count,

@@ -27,6 +27,13 @@ struct AuditedActuator {
   bool is_left_to_model = false;  // By its commissioning record.
 };
 
+// The tightest of the pipes through which the same branches of a site drain.
+struct AuditedPipe {
+  std::string name;
+  double capacity_lps = 0;  // With its manhole full to the rim, and with every link that bypasses it.
+  std::vector<SiteIndex> branches;
+};
+
 struct AuditedSite {
   std::string name;
   bool is_owner = false;
@@ -49,14 +56,16 @@ struct AuditedSite {
   // Under this forecast of the runoff, a draw is a false alarm. It is 0 in the evidence of earlier versions.
   double forecast_threshold_lps = 0;
   std::vector<float> pool_volumes_l;
-  ClockSteps clock_steps;  // Of any site.
+  // Of any site.
+  ClockSteps clock_steps;
+  std::vector<AuditedPipe> shared_pipes;  // Empty up to format version 5.
 
   // From `depth_m` up to `full_depth_m`.
   double compute_free_volume_l(double depth_m) const;
 };
 
 struct AuditManifest {
-  static constexpr int kFormatVersion = 5;
+  static constexpr int kFormatVersion = 6;
 
   int format_version = kFormatVersion;
   uint64_t seed = 0;
@@ -81,6 +90,8 @@ struct AuditManifest {
   bool has_overflow_loans() const { return format_version <= 3; }
   // Up to format version 4 there were no rain permits.
   bool has_permits() const { return format_version > 4; }
+  // Up to format version 5 a site without a permit could go on filling.
+  bool forbids_refills() const { return format_version > 5; }
   // Noise stays under 5 standard deviations, and readings are whole millimetres.
   double get_max_sensor_error_m() const { return 5 * sensor_noise_m + 0.001; }
 };

@@ -120,6 +120,7 @@ PermitChecker::PermitChecker(const AuditInput& input,
   }
   for (const AuditedGauge& gauge : facts_.gauges) {
     tip_spans_.push_back(find_tip_spans(gauge, facts_.tip_mm));
+    rain_spans_.push_back(find_possible_spans(gauge, gauge.max_factor * kLeakMmPerH));
     std::vector<WakingRain>& rains = waking_rains_.emplace_back();
     for (const int64_t window_ms : kWakingWindowsMs) {
       const double min_mm_per_h = std::max(
@@ -256,6 +257,12 @@ bool PermitChecker::knows_waking_rain(SiteIndex site, int64_t time_ms) const {
           time_ms - kOneMinuteMs - kMaxWakingMs - kReactionMs - compute_transport_ms(path) - rain.window_ms;
       return rain.spans.covers(start_ms, time_ms) && !may_lack_level(path, start_ms, time_ms);
     });
+  });
+}
+
+bool PermitChecker::has_steady_rain(SiteIndex site, int64_t start_ms, int64_t end_ms) const {
+  return std::ranges::any_of(faults_[site].paths, [&](const GaugePath& path) {
+    return rain_spans_[path.gauge].covers(start_ms, end_ms);
   });
 }
 

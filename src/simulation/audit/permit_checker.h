@@ -24,6 +24,8 @@ class PermitChecker {
 
   // Whether rain at a covering gauge must have ended the site's rest by `time_ms`.
   bool knows_waking_rain(SiteIndex site, int64_t time_ms) const;
+  // Whether rain that runs off has fallen at a covering gauge throughout the interval, whatever it counted.
+  bool has_steady_rain(SiteIndex site, int64_t start_ms, int64_t end_ms) const;
   bool has_own_fault(SiteIndex site, int64_t start_ms, int64_t end_ms) const {
     return faults_[site].own_faults.overlaps(start_ms, end_ms);
   }
@@ -63,6 +65,7 @@ class PermitChecker {
   // By gauge: rain that has tipped it for certain.
   std::vector<SpanSet> tip_spans_;
   std::vector<std::vector<WakingRain>> waking_rains_;  // By gauge.
+  std::vector<SpanSet> rain_spans_;                    // By gauge: true rain of at least the leak.
   // By revoking intensity, and then by gauge.
   std::map<double, std::vector<RevokingRain>> revoking_rains_;
 };

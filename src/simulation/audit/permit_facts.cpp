@@ -88,7 +88,8 @@ PermitFacts make_permit_facts(const City& city, std::span<const SiteConfig> conf
       dry_depth_m = std::max(dry_depth_m, actuator.start_depth_m);
     }
     facts.sites.push_back({rain.needs_permit, kRainLevelsMmPerH[rain.revoking_level], rain.covering_zones,
-                           1000.0 * config.reach.flood_flow_m3s, dry_depth_m});
+                           1000.0 * config.reach.flood_flow_m3s, dry_depth_m,
+                           1000.0 * config.reach.dry_flow_m3s});
     if (const uint32_t gauge = city.sites[config.site].rain_gauge; rain.zone && gauge != kNoIndex) {
       facts.gauges.push_back(describe_gauge(city, config.site, *rain.zone));
       facts.is_reliable = facts.is_reliable && !users[gauge].empty();

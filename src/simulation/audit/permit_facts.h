@@ -33,6 +33,7 @@ struct AuditedPermit {
   double flood_flow_lps = 0;
   // The highest of a dry day, or at which the model starts a pump. The full depth if pumps upstream fill it.
   double dry_depth_m = 0;
+  double dry_flow_lps = 0;
 };
 
 // What a fault can do to the permits. Stored, so never renumbered.
