@@ -48,7 +48,6 @@ MeshView assume_loan(MeshView view, const DemandCurve& demand) {
 
 ControlLaw::ControlLaw(const SiteConfig& config, Arena& arena)
     : publication_(make_blind_publication(config, /*is_suspect=*/false)),
-      quiet_band_m_(std::max(kQuietNoiseFactor * config.sensor_noise_m, kMinQuietBandM)),
       owner_(config.is_owner ? &arena.create<OwnerLaw>(config, arena) : nullptr),
       rain_intensity_(config.rain.zone ? &arena.create<RainIntensity>() : nullptr),
       rain_monitor_(config.has_rain_gauge ? &arena.create<RainWakeMonitor>() : nullptr),
@@ -105,8 +104,9 @@ void ControlLaw::run_owner_law(const Sample& sample, const MeshView& view, Propo
 }
 
 void ControlLaw::set_quiet_depth(float depth_m) {
-  quiet_low_m_ = depth_m - quiet_band_m_;
-  quiet_high_m_ = depth_m + quiet_band_m_;
+  const float band_m = std::max(kQuietNoiseFactor * config_.sensor_noise_m, kMinQuietBandM);
+  quiet_low_m_ = depth_m - band_m;
+  quiet_high_m_ = depth_m + band_m;
 }
 
 Proposal ControlLaw::rest(const Sample& sample) {

@@ -73,7 +73,6 @@ class ControlLaw {
   Publication publication_;
   float quiet_low_m_ = INFINITY;
   float quiet_high_m_ = -INFINITY;
-  float quiet_band_m_;
   OwnerLaw* owner_;                // Null at a relay.
   RainIntensity* rain_intensity_;  // Null unless the site publishes a gauge.
   RainWakeMonitor* rain_monitor_;  // Null without a gauge.

@@ -25,12 +25,11 @@ class Mesh {
   // After each cycle's commands, if its level reading is valid. Otherwise the last publication expires. A
   // site without branches may leave out samples between its decisions.
   void publish(Instant now, Instant sampled_at, const Publication& publication) {
-    const bool has_new_level =
-        is_in_lease_tree_ && (publication.pressure != pressure_ || publication.inflow_m3s != inflow_m3s_);
+    const bool has_new_level = is_in_lease_tree_ && (publication.pressure != pressure_ ||
+                                                     publication.inflow_m3s != node_.get_inflow_m3s());
     if (!is_idle_ || has_new_level || publication.urgency != Urgency::kDryWeather ||
         publication.rain_level != kUnknownRain) {
       pressure_ = publication.pressure;
-      inflow_m3s_ = publication.inflow_m3s;
       node_.publish(now, sampled_at, publication);
       copy_node_state();
     } else {
@@ -123,9 +122,7 @@ class Mesh {
   uint32_t lease_version_ = 0;
   bool is_idle_ = false;
   bool is_in_lease_tree_;
-  // The last that the node has.
-  Pressure pressure_ = 0;
-  float inflow_m3s_ = 0;
+  Pressure pressure_ = 0;  // The last that the node has.
 };
 
 }  // namespace stormmesh
