@@ -6,8 +6,8 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 
 | ids | state | test or entry |
 | --- | --- | --- |
-| CL2, CL3, CL4, CL5, CL7, CL11, CL12, CN16, TC8, TT1 | open | script |
-| CL6, CL8, CL9, CL10, CN12, ST8, ST10, TC4, TC9, TC13 | open | script |
+| CL4, CL7, CL11, CL12, CN16, TC8, TT1 | open | script |
+| CL6, CL8, CN12, TC4, TC9, TC13 | open | script |
 | CN21, LM2, LM6, LM9, OR2, OR4, OR6, TC10, TL3, TL4, TL7, TL11 | open | script |
 | LH2, LH11, LM3, LM5, MT3, MT5, TC14, TT11 | open | script |
 | MP1, MP6, MT1, MT6, TT3, TT6, TT7 | open | script |
@@ -35,7 +35,7 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | CU2 | open | `test_the_audit_checks_every_lease` |
 | SI10 | open | `test_an_interrupted_run_of_a_release` |
 | CT6, CT7, CT8, CT14, CT15, CT17, CT18, CT19, CT20, CT24, CT26, CT27 | open | **no test** |
-| CT16, CT25, FD4, FD5, PF1, PF2, PF3, PF6, PF7, PF8 | open | **no test** |
+| CT16, CT25, FD5, PF1, PF2, PF3, PF6, PF7, PF8 | open | **no test** |
 | OR1, OR3, OR5, OR9, OR10, OR11, OR12, OR13, OR14, OR15 | open | **no test** |
 | FD6, LH1, LH3, LH4, LH5, LH7, LH8, LH9, LH10, LH12, MP8 | open | **no test** |
 | FL2, MP3, MP4, MP5, MP7 | open | **no test** |
@@ -86,3 +86,8 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | CN2, CN3, CN5, CN8, CN9, CN10, CN14, CN15, CN18, TL9, TL12, TT2 | fixed | [spill-witnesses](spill-witnesses.md) |
 | CN13 | fixed | [rain-blips](rain-blips.md) |
 | PG3, PG4, PG5, PG6, PG10, PG12, PG16 | fixed | [return-page-statements](return-page-statements.md) |
+| CL9, CL10 | fixed | [shared-pipes](shared-pipes.md) |
+| CL2, CL3 | fixed | [no-permit-no-storage](no-permit-no-storage.md) |
+| CL5 | fixed | [river-gate-stores-water](river-gate-stores-water.md) |
+| ST8, ST10 | fixed | [first-boot-on-stored-water](first-boot-on-stored-water.md) |
+| FD4 | fixed | [opening-in-a-rest-as-wear](opening-in-a-rest-as-wear.md) |

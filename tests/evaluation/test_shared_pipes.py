@@ -23,7 +23,8 @@ def find_peak_release_lps(run: Run) -> float:
     """Of all sites together under grants, as a mean of five minutes."""
     flows_lps: Counter[int] = Counter()
     for row in run.read_trace("releases"):
-        flows_lps[int(row["time_ms"]) // 300_000] += round(float(row["flow_lps"]) / 5) * (row["reason"] == "mesh")
+        if row["reason"] == "mesh":
+            flows_lps[int(row["time_ms"]) // 300_000] += round(float(row["flow_lps"]) / 5)
     return max(flows_lps.values())
 
 
