@@ -206,4 +206,4 @@ def test_a_deployments_report_does_not_call_a_sensor_mesh(page, tmp_path):
     sites = read_rows(deployment.parent / "sites.csv")
     assert [modes[site["node"]] == "sensor only" for site in sites] == [
         not site["actuators"] for site in sites]
-    assert "only flows of 1 L/s or more" in page.read_text("#spills")
+    assert "any flow, however small" in page.read_text("#spills")
