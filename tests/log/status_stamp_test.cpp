@@ -115,7 +115,7 @@ TEST_F(StatusStampTest, P3AStepOfAClockWhileItsControllerIsDownIsMeasured) {
     return testing::AllOf(testing::Gt(step_ms - 30'000), testing::Lt(step_ms + 30'000));
   };
   Database database(network_.get_database_path(), StoreAccess::kReadOnly);
-  const auto is_lead = [](SiteIndex site, uint32_t epoch, testing::Matcher<int64_t> lead_ms) {
+  const auto is_lead = [](SiteIndex site, uint32_t epoch, const testing::Matcher<int64_t>& lead_ms) {
     return testing::Matcher<ClockStep>(testing::FieldsAre(site, epoch, kHistorianClock, lead_ms));
   };
   EXPECT_THAT(read_clock_steps(database),
