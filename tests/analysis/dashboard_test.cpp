@@ -10,6 +10,7 @@
 #include "common/postgres_server.h"
 #include "common/small_city.h"
 #include "log/test_gateway.h"
+#include "operations/dashboard/request_clock.h"
 #include "operations/deployment/city_catalogue.h"
 #include "services/historian/historian.h"
 #include "services/historian/ingest/site_alarms.h"
@@ -200,6 +201,21 @@ TEST_F(DashboardTest, AViewerDoesNotWaitForAFrozenReadBeyondItsTimeout) {
               testing::ThrowsMessage<std::runtime_error>(HasSubstr("the store has not answered")));
   is_frozen = false;
   is_frozen.notify_all();
+}
+
+TEST_F(DashboardTest, AnOverrideThatHasWaitedInTransitIsNotSent) {
+  Dashboard dashboard(std::make_unique<TestSource>(source));
+  const std::string body = format_json({{"asset", "G"},
+                                        {"action", "override"},
+                                        {"setting", 0},
+                                        {"duration_s", 60},
+                                        {"given", describe_given_time(describe_clock(), 60'000'000)}});
+  HttpRequest request{.method = "POST", .target = "/api/orders", .body = body};
+  const Login login{"alice", Role::kOperator};
+  EXPECT_THAT([&] { dashboard.handle_request(request, login); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("was not sent")));
+  request.arrival_time -= std::chrono::minutes(1);
+  EXPECT_THAT(*dashboard.handle_request(request, login).body, HasSubstr("no order link"));
 }
 
 TEST_F(DashboardTest, AnOrderDoesNotWaitForTheStore) {

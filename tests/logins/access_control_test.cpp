@@ -248,5 +248,14 @@ TEST(RequestClockTest, AReleaseByNameIsNeverYoungerThanItsClientSays) {
   EXPECT_FALSE(parse_release(given).is_age_known);
 }
 
+TEST(RequestClockTest, ADeeplyNestedGivenTimeIsRefused) {
+  const std::string nested = std::string(200'000, '[') + std::string(200'000, ']');
+  for (const std::string& given : {nested, R"({"time_us": 0, "clock_id": )" + nested + "}"}) {
+    EXPECT_THROW(parse_order_request(R"({"action": "release", "asset": "G", "given": )" + given + "}",
+                                     {"alice", Role::kOperator}),
+                 InputError);
+  }
+}
+
 }  // namespace
 }  // namespace stormmesh

@@ -45,7 +45,10 @@ Credentials read_credentials(OperatorOrder& order) {
     throw InputError(fmt::format("give your account's name with --by, or a token in {}", kTokenVariable));
   }
   Credentials credentials{.password = read_password(order.author)};
-  order.age_timer = {};  // The order is given once its password is.
+  // A release must not end a lockout that its account has given during the prompt.
+  if (order.action != OrderAction::kRelease) {
+    order.age_timer = {};
+  }
   return credentials;
 }
 

@@ -4,6 +4,7 @@
 
 #include "operations/dashboard/metrics.h"
 #include "operations/dashboard/operator_requests.h"
+#include "operations/dashboard/request_clock.h"
 #include "operations/dashboard/state_description.h"
 #include "operations/deployment/storage_file.h"
 #include "operations/page/network_description.h"
@@ -24,6 +25,8 @@ constexpr std::chrono::minutes kSentReleaseLifetime{15};
 constexpr std::chrono::seconds kSiteHistoryLifetime{2};
 // For another request's read. Viewers of a frozen store would otherwise collect until no descriptor is left.
 constexpr std::chrono::seconds kStoreTimeout{30};
+// A later override takes longer than this to be given and confirmed, once a client has given up.
+constexpr std::chrono::seconds kMaxOverrideTransit{10};
 constexpr std::string_view kStatePath = "/api/state";
 constexpr std::string_view kMetricsPath = "/metrics";
 constexpr std::string_view kEventsPath = "/api/events/";
@@ -34,6 +37,10 @@ constexpr const char* kJsonType = "application/json";
 std::shared_ptr<const std::string> share_text(std::string text) {
   return std::make_shared<const std::string>(std::move(text));
 }
+
+struct MisdirectedError : std::runtime_error {
+  using runtime_error::runtime_error;
+};
 
 std::unique_lock<std::timed_mutex> lock_reader(std::timed_mutex& mutex, const HttpRequest& request) {
   std::unique_lock lock(mutex, request.arrival_time + kStoreTimeout);
@@ -119,11 +126,13 @@ HttpResponse Dashboard::handle_post(const HttpRequest& request, const Login& log
   }
   try {
     const PageJson receipt = request.get_path() == kOrdersPath
-                                 ? submit_order(request.body, login)
+                                 ? submit_order(request, login)
                                  : submit_alarm_actions(request.body, login, obtain_snapshot(request, login));
     const std::lock_guard lock(snapshot_mutex_);
     change_times_[login.name] = Clock::now();
     return make_json_response(format_json(receipt));
+  } catch (const MisdirectedError& error) {
+    return make_text_response(kMisdirectedStatus, error.what());
   } catch (const PermissionError& error) {
     return make_text_response(403, error.what());
   } catch (const InputError& error) {
@@ -209,8 +218,21 @@ HttpResponse Dashboard::obtain_site_history(const HttpRequest& request, const Lo
   return {200, kJsonType, site_histories_[site].json};
 }
 
-PageJson Dashboard::submit_order(const std::string& body, const Login& login) {
-  const auto [order, acknowledgement_timeout] = parse_order_request(body, login);
+PageJson Dashboard::submit_order(const HttpRequest& request, const Login& login) {
+  const auto [order, acknowledgement_timeout, age, has_foreign_clock] =
+      parse_order_request(request.body, login);
+  if (order.action == OrderAction::kRelease && order.target_id == 0 && has_foreign_clock) {
+    throw MisdirectedError(
+        "order refused: its `given` is on the clock of another `watch`, so it does not show how long it has "
+        "waited. Send it again, or name the order to end, as `order` or --order");
+  }
+  // The check of a password may have taken its time since the arrival.
+  if (order.action == OrderAction::kOverride && age &&
+      *age - (Clock::now() - request.arrival_time) > kMaxOverrideTransit) {
+    throw std::runtime_error(
+        fmt::format("the override was not sent, since it took over {} s to arrive; send it again",
+                    kMaxOverrideTransit.count()));
+  }
   const OrderReceipt receipt = send_order(*source_->open_order_link(), order, acknowledgement_timeout);
   if (receipt.target_id != 0 &&
       (receipt.state == OrderState::kPending || receipt.state == OrderState::kAcknowledged)) {

@@ -63,7 +63,7 @@ class Dashboard {
   Snapshot refresh_snapshot();
   Page obtain_page();
   HttpResponse obtain_site_history(const HttpRequest& request, const Login& login);
-  PageJson submit_order(const std::string& body, const Login& login);
+  PageJson submit_order(const HttpRequest& request, const Login& login);
   void mark_sent_releases(LiveState& state);
   PageJson submit_alarm_actions(const std::string& body, const Login& login, const Snapshot& snapshot) const;
 

@@ -79,11 +79,13 @@ OrderCommand parse_order_request(const std::string& body, const Login& login) {
   return parse_request(body, "order", [&](const json& request) {
     OperatorOrder order{parse_order_action(request.at("action")), parse_asset(request),
                         parse_author(request, login)};
+    // Nothing else shows how long a browser, a proxy or a socket has held the request.
+    const bool has_given_time = request.contains("given");
+    const std::optional<int64_t> age_us =
+        has_given_time ? measure_age_us(request["given"].at("clock_id"), request["given"].at("time_us"))
+                       : std::nullopt;
     if (order.action == OrderAction::kRelease) {
       order.target_id = request.contains("order") ? parse_index(request, "order", size_t{UINT32_MAX} + 1) : 0;
-      // Nothing else shows how long a browser, a proxy or a socket has held the request.
-      const std::optional<int64_t> age_us =
-          request.contains("given") ? measure_age_us(request["given"]) : std::nullopt;
       order.is_age_known = age_us.has_value();
       order.prior_age_us = age_us.value_or(0);
       order.owner = request.value("owner", "");
@@ -97,7 +99,9 @@ OrderCommand parse_order_request(const std::string& body, const Login& login) {
     if (wait_s < 0 || wait_s > kMaxWaitS) {
       throw InputError(fmt::format("wait_s is {}; expected 0 to {}", wait_s, kMaxWaitS));
     }
-    return OrderCommand{order, std::chrono::milliseconds(std::llround(1000 * wait_s))};
+    return OrderCommand{order, std::chrono::milliseconds(std::llround(1000 * wait_s)),
+                        age_us ? std::optional(std::chrono::microseconds(*age_us)) : std::nullopt,
+                        has_given_time && !age_us};
   });
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <chrono>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,8 @@ namespace stormmesh {
 struct OrderCommand {
   OperatorOrder order;
   std::chrono::milliseconds acknowledgement_timeout{};
+  std::optional<std::chrono::microseconds> age;  // By its `given`.
+  bool has_foreign_clock = false;                // Its `given` is on the clock of another process.
 };
 
 OrderCommand parse_order_request(const std::string& body, const Login& login);

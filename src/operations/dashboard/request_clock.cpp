@@ -25,11 +25,11 @@ PageJson describe_given_time(const PageJson& clock, int64_t age_us) {
           {"time_us", clock.at("time_us").get<int64_t>() - age_us - age_us / kDriftDivisor}};
 }
 
-std::optional<int64_t> measure_age_us(const PageJson& given) {
+std::optional<int64_t> measure_age_us(const std::string& clock_id, int64_t given_us) {
   const PageJson clock = describe_clock();
   const int64_t now_us = clock.at("time_us");
-  const int64_t given_us = given.at("time_us");
-  if (given.at("clock_id") != clock.at("clock_id") || given_us > now_us || given_us < now_us - kMaxAgeUs) {
+  if (clock_id != clock.at("clock_id").get<std::string>() || given_us > now_us ||
+      given_us < now_us - kMaxAgeUs) {
     return std::nullopt;
   }
   return now_us - given_us;

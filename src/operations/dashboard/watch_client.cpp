@@ -1,5 +1,6 @@
 #include "operations/dashboard/watch_client.h"
 
+#include <span>
 #include <sstream>
 
 #include "operations/accounts/credentials.h"
@@ -13,6 +14,8 @@ namespace {
 constexpr std::chrono::seconds kClockTimeout{5};
 // Covers the wait in LoginThrottle, and an order's turn in a burst.
 constexpr std::chrono::minutes kAnswerTimeout{5};
+// A proxy that chooses among three servers at random then misses one in 3,000 commands.
+constexpr int kMaxAttemptCount = 20;
 constexpr size_t kMaxMessageBytes = 2000;
 
 PageJson parse_response(const HttpClient::Response& response) {
@@ -24,14 +27,19 @@ PageJson parse_response(const HttpClient::Response& response) {
   if (message.empty() || message.starts_with('<')) {
     message = fmt::format("a proxy answered with HTTP status {}", response.status);
   }
-  if (response.status >= 400 && response.status < 500 && response.status != 429) {
+  if (response.status >= 400 && response.status < 500 && response.status != 429 &&
+      response.status != kMisdirectedStatus) {
     throw InputError(message);
   }
   throw std::runtime_error(message);
 }
 
+struct NoServerError : std::runtime_error {
+  using runtime_error::runtime_error;
+};
+
 // The first server that answers, and its clock.
-std::pair<const HttpClient&, PageJson> select_server(const std::vector<HttpClient>& servers,
+std::pair<const HttpClient&, PageJson> select_server(std::span<const HttpClient> servers,
                                                      const std::string& authorization) {
   std::vector<std::string> errors;
   for (const HttpClient& server : servers) {
@@ -43,7 +51,36 @@ std::pair<const HttpClient&, PageJson> select_server(const std::vector<HttpClien
       errors.emplace_back(error.what());
     }
   }
-  throw std::runtime_error(fmt::format("nothing was sent: {}", fmt::join(errors, "; ")));
+  throw NoServerError(fmt::format("nothing was sent: {}", fmt::join(errors, "; ")));
+}
+
+// Behind a balancing proxy, `clock` may be that of another process than the one that gets the order.
+PageJson post_order(const HttpClient& server, const PageJson& clock, const std::string& authorization,
+                    OperatorOrder& order, std::chrono::milliseconds acknowledgement_timeout) {
+  // Only a release depends on the time before the request, in which this program was still running.
+  const int64_t age_us = order.action == OrderAction::kRelease ? order.age_timer.read_elapsed_us() : 0;
+  const std::string request =
+      format_json({{"action", get_order_action_name(order.action)},
+                   {"asset", order.asset},
+                   // A password has named its author, though a proxy may know that account by another name.
+                   {"author", authorization.starts_with("Basic") ? "" : order.author},
+                   {"setting", order.setting},
+                   {"duration_s", order.duration_s},
+                   {"order", order.target_id},
+                   {"owner", order.owner},
+                   {"given", describe_given_time(clock, age_us)},
+                   {"wait_s", std::chrono::duration<double>(acknowledgement_timeout).count()}});
+  HttpClient::Response response{.status = kMisdirectedStatus};
+  try {
+    for (int count = 0; count < kMaxAttemptCount && response.status == kMisdirectedStatus; ++count) {
+      response = server.send_request("/api/orders", authorization, request,
+                                     acknowledgement_timeout + kAnswerTimeout);
+    }
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(fmt::format(
+        "{}. The order may or may not be stored, so do not rely on it; send it again", error.what()));
+  }
+  return parse_response(response);
 }
 
 OrderState parse_order_state(const std::string& name) {
@@ -65,30 +102,33 @@ WatchClient::WatchClient(const std::string& urls, const std::filesystem::path& a
   }
 }
 
+// Each `watch` gives the order another id. A second lockout or override replaces the first, and a second
+// release ends no more than the first.
 OrderReceipt WatchClient::send_order(const std::string& authorization, OperatorOrder& order,
                                      std::chrono::milliseconds acknowledgement_timeout) const {
-  const auto [server, clock] = select_server(servers_, authorization);
-  PageJson request{{"action", get_order_action_name(order.action)},
-                   {"asset", order.asset},
-                   // A password has named its author, though a proxy may know that account by another name.
-                   {"author", authorization.starts_with("Basic") ? "" : order.author},
-                   {"setting", order.setting},
-                   {"duration_s", order.duration_s},
-                   {"order", order.target_id},
-                   {"owner", order.owner},
-                   {"given", describe_given_time(clock, order.age_timer.read_elapsed_us())},
-                   {"wait_s", std::chrono::duration<double>(acknowledgement_timeout).count()}};
-  HttpClient::Response response;
-  try {
-    response = server.send_request("/api/orders", authorization, format_json(request),
-                                   acknowledgement_timeout + kAnswerTimeout);
-  } catch (const std::runtime_error& error) {
-    throw std::runtime_error(fmt::format(
-        "{}. The order may or may not be stored, so do not rely on it; send it again", error.what()));
+  std::vector<std::string> errors;
+  for (std::span servers(servers_); !servers.empty(); servers = servers.subspan(1)) {
+    try {
+      const auto [server, clock] = select_server(servers, authorization);
+      servers = servers.subspan(&server - servers.data());
+      const PageJson receipt = post_order(server, clock, authorization, order, acknowledgement_timeout);
+      order.author = receipt.at("author");
+      return {receipt.at("id"), parse_order_state(receipt.at("state")), receipt.at("warning")};
+    } catch (const InputError& error) {
+      if (errors.empty()) {
+        throw;
+      }
+      // The failed attempt may have been taken, so this is no refusal of the order.
+      errors.emplace_back(error.what());
+      break;
+    } catch (const NoServerError& error) {
+      errors.emplace_back(error.what());
+      break;
+    } catch (const std::runtime_error& error) {
+      errors.emplace_back(error.what());
+    }
   }
-  const PageJson receipt = parse_response(response);
-  order.author = receipt.at("author");
-  return {receipt.at("id"), parse_order_state(receipt.at("state")), receipt.at("warning")};
+  throw std::runtime_error(fmt::format("{}", fmt::join(errors, ". At the next URL: ")));
 }
 
 void WatchClient::change_password(const std::string& name, const std::string& password,

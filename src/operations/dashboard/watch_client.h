@@ -14,7 +14,8 @@ namespace stormmesh {
 // A refusal throws InputError. Any other failure throws std::runtime_error.
 class WatchClient {
  public:
-  // `urls` are separated by commas. A request goes to the first that answers.
+  // `urls` are separated by commas. A request goes to the first that answers, and an order that fails
+  // there to the next.
   WatchClient(const std::string& urls, const std::filesystem::path& authority_path);
 
   // As send_order. `authorization` is the header's value. Sets the author of `order` from the answer.

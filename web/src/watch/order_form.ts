@@ -4,7 +4,7 @@ import { createElement } from "../dom";
 import { updateChildren } from "../dom_update";
 import { formatDuration, formatNumber, formatPercent } from "../format";
 import { createOrderBadge, describeOrder, isOrderInForce, isOrderOpen, isRelease } from "../orders";
-import { postJson, RefusalError } from "./api";
+import { fetchJson, postJson, RefusalError } from "./api";
 import type { ConfirmationDialog } from "./confirmation";
 import { createField } from "./fields";
 import { describeRestriction, type Session } from "./session";
@@ -250,12 +250,15 @@ export class OrderForm {
       buttonText: `${verb} ${subject}${asset.name}`,
       isHazardous: true,
       send: async (author, operatorKey) => {
+        // With it, the server drops an override that arrives after this page has given up.
+        const given = request.action === "override" ? await fetchJson<object>("api/clock") : undefined;
         const { id, warning } = await postJson<{ id: number; warning: string }>(
           "api/orders",
           {
             ...request,
             asset: asset.name,
             author,
+            given,
             ...(target && { action: "release", order: target.id }),
             ...(request.action === "remove" && { owner: target?.author }),
           },
