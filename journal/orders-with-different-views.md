@@ -33,6 +33,15 @@ On the old code 19 of the first 20 seeds failed. The first version of the fix pa
 - In seed 32 one release had two lockouts in the PLC to end, and one execution frees one slot. Each now has its own part.
 - Of the next 150, seed 71 failed. A historian knew a release only from the site's log, which names the lockout that left the PLC, and ignored the later one that the repeat named.
 
+New seeds then showed more:
+
+- 5900084: a historian that was still catching up took a lockout, and its peer took the release. The release's copy waited behind a hole in the gateway's log, while the new version arrived, so the lockout latched after its release. The execution of an unknown order now ends the shortcut.
+- 5900124: a lockout that a historian knew from the site's log was withdrawn as unconfirmed while its operator was repeating it, and lost its target.
+- 5900184: a lockout was in transit when it was linked to the one in the PLC, so both latched and the release needed two executions. A linked lockout in the PLC now has its own part. A change of commissioning has moved that seed's timing, so it no longer shows the case.
+- 5910118 and two others: a reader loaded a repeated release and its target, but not the release that the PLC had executed. That old lockout then seemed to be in transit, and a running override was listed as ending.
+- 5910178: a historian sent a release and was cut off before its copy. The site logged the held lockout as the target, so the peer sent the repeated one. Such a release now waits for its copy.
+- 5910240: a peer had the copy of a release before that of its other part, and sent it first. Copies of one instant now go by sequence.
+
 ## Cost
 
 With peers, a historian polls the gateways every 5 s while it has an open order. A release or an override waits for all gateways, or 5 s if one is silent. A peer takes over a dead historian's lockout one or two periods later.

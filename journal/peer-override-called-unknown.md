@@ -1,6 +1,6 @@
 # An override was answered `unknown`, and moved its gate later
 
-**Found by** a tester (CR1). With a site down, the command ended after 182 s with "no longer sent". The gate moved 330 s later.
+**Found by** a tester (CR1). With a site down, the command ended after 182 s with "no longer sent". The gate moved 330 s later. Another tester needed only a peer whose clock was 600 s ahead (TL6).
 
 **Cause.** A historian stored its peer's override as `unknown`, and hid that from the waiting command for only 180 s, by the peer's date.
 

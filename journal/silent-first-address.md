@@ -6,4 +6,4 @@
 
 **Fix.** Each address has its own 5 s.
 
-**Test.** None in the project: it needs a name with two addresses.
+**Check.** In a network namespace whose `localhost` had a silent first address, the old command failed after 5 s, and the new one was acknowledged after 10 s. The project has no test for it, since that needs its own `/etc/hosts`.

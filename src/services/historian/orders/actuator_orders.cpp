@@ -89,7 +89,11 @@ bool ActuatorOrders::may_take_effect(const StoredOrder& order) const {
                 (order.base_version == get_held_orders().version || order.base_version == kUnboundVersion ||
                  order.base_version == kPeerVersion)
           : order.action == OrderAction::kLockout && order.is_authentic && has_successor(order.id);
-  return may_be_sent && find_successor(order.id, is_applied) == nullptr;
+  // A reader may have loaded a repeated release, and not the one that the PLC executed.
+  const auto is_acknowledged = [](const StoredOrder& other) {
+    return other.state == OrderState::kAcknowledged;
+  };
+  return may_be_sent && find_successor(order.id, is_acknowledged) == nullptr;
 }
 
 std::vector<const StoredOrder*> ActuatorOrders::list_open_orders() const {

@@ -102,9 +102,9 @@ std::vector<const StoredOrder*> find_release_targets(int64_t now_ms, const Order
     std::set<const StoredOrder*> replacements_of_held;
     for (const StoredOrder*& target : targets) {
       const StoredOrder* last = &admission.entry.find_last_replacement(*target);
-      // One execution frees one slot.
+      // One execution frees one slot, and a linked successor may have been sent without replacing this one.
       if (!admission.entry.get_held_orders().contains(target->id) ||
-          replacements_of_held.insert(last).second) {
+          (target->successor_id == 0 && replacements_of_held.insert(last).second)) {
         target = last;
       }
     }

@@ -101,8 +101,11 @@ void OrderQueue::close_undelivered_orders(int64_t now_ms,
     for (const UndeliveredOrder& undelivered : orders) {
       const ActuatorId actuator = *actuators.insert(get_actuator(*undelivered.order)).first;
       StoredOrder& order = actuators_.at(actuator).orders.at(undelivered.order->id);
-      // A peer that learned of a link after the site's last order may have sent the lockout since.
-      const auto is_linked = [](const StoredOrder& other) { return other.successor_id != 0; };
+      // A peer may learn of a link, or of a target that only the site has logged, after it has sent the
+      // lockout.
+      const auto is_linked = [](const StoredOrder& other) {
+        return other.successor_id != 0 || !other.is_authentic;
+      };
       if (doubtful_ids.contains(order.id) ||
           (has_peers() && order.action == OrderAction::kLockout &&
            (is_linked(order) || actuators_.at(actuator).find_successor(order.id, is_linked) != nullptr))) {
@@ -370,6 +373,9 @@ void OrderQueue::handle_outcome(int64_t now_ms, ActuatorId actuator, const Logge
     // An override that has waited follows this historian's earlier orders, but not a local latch or another's
     // order.
     const StoredOrder* order = entry.find_order(logged.order_id);
+    if (order == nullptr && has_peers() && logged.key > unknown_executions_[actuator].key) {
+      unknown_executions_[actuator] = logged;
+    }
     const bool is_expected = order != nullptr && order->is_authentic &&
                              (order->action != OrderAction::kOverride || order->is_final() ||
                               (order->state == OrderState::kPending && !order->is_sent_by_peer()) ||

@@ -99,9 +99,7 @@ const StoredOrder* OrderQueue::match_request(int64_t now_ms, const OrderRequest&
       (order.action == OrderAction::kOverride && order.setting != request.setting)) {
     throw InputError(fmt::format("another order has the id {}; send this one again", id));
   }
-  if (is_new(actuator, id)) {
-    repeat_times_ms_[{actuator, id}] = now_ms;
-  }
+  repeat_times_ms_[{actuator, id}] = now_ms;
   // A site logs the order that a release took out of its module. Only the copy has the one that it named.
   if (!order.is_authentic && is_release(order.action) && !is_entry_current) {
     return nullptr;
@@ -345,7 +343,11 @@ std::vector<OutgoingOrder> OrderQueue::list_outgoing_orders(int64_t now_ms, cons
   for (const auto& item : due_orders_) {
     const auto& [actuator, due_orders] = item;
     const auto due = std::ranges::find_if(due_orders, [&](const DueOrder& order) {
-      return is_end_known(view, {item.first, order.id});
+      // The site logs the held order as the target, so only a copy tells a peer which lockout is released.
+      const StoredOrder& stored = *find_order(item.first, order.id);
+      const bool awaits_copy = has_peers() && is_release(stored.action) && !stored.is_replicated() &&
+                               order.held_target_id != 0 && order.held_target_id != stored.target_id;
+      return !awaits_copy && is_end_known(view, {item.first, order.id});
     });
     if (due == due_orders.end()) {
       continue;
@@ -375,7 +377,7 @@ std::vector<OutgoingOrder> OrderQueue::list_outgoing_orders(int64_t now_ms, cons
 std::vector<Order> OrderQueue::take_due_copies(int64_t now_ms, const OrderView& view) {
   // A gateway that cannot upload would log every repeat, until its ring is full.
   constexpr int kMaxUnansweredCount = 4;
-  std::multimap<std::tuple<bool, bool, int64_t>, const StoredOrder*> due_orders;
+  std::multimap<std::tuple<bool, bool, int64_t, uint32_t>, const StoredOrder*> due_orders;
   for (const auto& [reference, due_ms] : copy_due_ms_) {
     const StoredOrder& order = *find_order(reference.first, reference.second);
     // A new copy would pass for evidence that the order has outlasted a hole in the logs, and a peer sends
@@ -387,7 +389,8 @@ std::vector<Order> OrderQueue::take_due_copies(int64_t now_ms, const OrderView& 
         (!has_peers() || is_covered(view, reference) ||
          std::ranges::none_of(actuators_.at(reference.first).list_direct_successors(order.id),
                               awaits_copy))) {
-      due_orders.emplace(std::tuple(order.has_copy, !is_copy_queued(order), order.submitted_ms), &order);
+      due_orders.emplace(
+          std::tuple(order.has_copy, !is_copy_queued(order), order.submitted_ms, order.sequence), &order);
     }
   }
   std::vector<Order> copies;

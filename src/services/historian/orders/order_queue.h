@@ -122,7 +122,9 @@ class OrderQueue {
   bool is_request_overtaken(int64_t now_ms, const OrderRequest& request) const;
   void add_new_order(StoredOrder order, int64_t given_ms);
   bool has_peers() const { return !options_.peer_indices.empty(); }
+  bool is_attended(const OrderView& view, const OrderReference& reference) const;
   bool is_covered(const OrderView& view, const OrderReference& reference) const;
+  bool is_followed_by_unknown_order(const OrderReference& reference) const;
   bool is_end_known(const OrderView& view, const OrderReference& reference) const;
   void withdraw_override(const StoredOrder& order);
   void withdraw_unconfirmed_order(const StoredOrder& order);
@@ -160,9 +162,11 @@ class OrderQueue {
   std::map<OrderReference, int64_t> copy_due_ms_;           // Until a gateway has logged the order.
   std::map<OrderReference, int64_t> first_sent_times_ms_;   // By its operator, of each order that is_new.
   std::map<OrderReference, int64_t> found_times_ms_;        // Of each order that this boot took or restored.
-  std::map<OrderReference, int64_t> repeat_times_ms_;       // Its operator's last, of each order that is_new.
+  std::map<OrderReference, int64_t> repeat_times_ms_;       // When its operator last sent it to this boot.
   // Of each override that may act and that this boot does not send: since when it could have been delivered.
   std::map<OrderReference, int64_t> orphan_times_ms_;
+  // With peers: the last outcome kApplied that arrived before its order.
+  std::map<ActuatorId, LoggedOutcome> unknown_executions_;
   std::map<SiteIndex, SiteClock> site_clocks_;
   std::map<OrderReference, RecordKey> closing_keys_;  // See ActuatorOrders::find_closing_outcome.
   std::map<ActuatorId, ReleaseReceipt> release_receipts_;

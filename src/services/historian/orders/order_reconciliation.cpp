@@ -35,14 +35,32 @@ bool is_repeated_elsewhere(const ActuatorOrders& entry, const StoredOrder& locko
 
 }  // namespace
 
-bool OrderQueue::is_covered(const OrderView& view, const OrderReference& reference) const {
+bool OrderQueue::is_attended(const OrderView& view, const OrderReference& reference) const {
   const auto repeat = repeat_times_ms_.find(reference);
   return repeat != repeat_times_ms_.end() && repeat->second >= view.covered_since_ms;
 }
 
+bool OrderQueue::is_covered(const OrderView& view, const OrderReference& reference) const {
+  return is_new(reference.first, reference.second) && is_attended(view, reference);
+}
+
+// Whether the PLC has executed an order that the store lacks, since the last repeat of a covered order. That
+// may be a peer's release, whose copy waits behind a hole in a gateway's log.
+bool OrderQueue::is_followed_by_unknown_order(const OrderReference& reference) const {
+  const auto& [actuator, id] = reference;
+  const auto unknown = unknown_executions_.find(actuator);
+  if (unknown == unknown_executions_.end() || find_order(actuator, unknown->second.order_id) != nullptr) {
+    return false;
+  }
+  const auto clock = site_clocks_.find(actuator.site);
+  return clock == site_clocks_.end() ||
+         std::pair(unknown->second.key.epoch, unknown->second.time_ms) >=
+             std::pair(clock->second.epoch, repeat_times_ms_.at(reference) + clock->second.offset_ms);
+}
+
 // Whether the store would show it if the order had ended.
 bool OrderQueue::is_end_known(const OrderView& view, const OrderReference& reference) const {
-  return is_covered(view, reference) ||
+  return (is_covered(view, reference) && !is_followed_by_unknown_order(reference)) ||
          (view.is_current(reference.first.site) && !suspended_orders_.contains(reference));
 }
 
@@ -163,8 +181,9 @@ void OrderQueue::withdraw_abandoned_orders(int64_t now_ms, const OrderView& view
     for (const auto& [reference, due_ms] : copy_due_ms_) {
       const ActuatorOrders& entry = actuators_.at(reference.first);
       const StoredOrder& order = entry.orders.at(reference.second);
+      const bool is_from_log = found_times_ms_.contains(reference) && !is_new(reference.first, order.id);
       if (has_peers() && order.state == OrderState::kPending && !order.is_replicated() &&
-          copy_index_.count_copies(order) == 0 && !is_covered(view, reference) &&
+          copy_index_.count_copies(order) == 0 && !is_attended(view, reference) && !is_from_log &&
           view.is_current(order.site) &&
           (order.action == OrderAction::kOverride ||
            (entry.is_required_lockout(order) && is_repeated_elsewhere(entry, order)))) {
