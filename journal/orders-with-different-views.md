@@ -41,6 +41,12 @@ New seeds then showed more:
 - 5910118 and two others: a reader loaded a repeated release and its target, but not the release that the PLC had executed. That old lockout then seemed to be in transit, and a running override was listed as ending.
 - 5910178: a historian sent a release and was cut off before its copy. The site logged the held lockout as the target, so the peer sent the repeated one. Such a release now waits for its copy.
 - 5910240: a peer had the copy of a release before that of its other part, and sent it first. Copies of one instant now go by sequence.
+- 5920124: as 5900184, before the report of the linked lockout had arrived. Every linked lockout now has its own part.
+- 5920085: an interrupted lockout was not withdrawn, because its author's next one had been released before it latched.
+
+Each batch of 200 to 300 new seeds of `--partitions` still showed one to five failures, all listed above, so the races are not exhausted. None ended a lockout early. No batch was completed on the final code.
+One commit earlier, 200 new seeds of `--orders` passed, and 99 of 100 with `--historians`; the other was the new check of movement, which took a release and a local latch in one period for an unbroken lockout.
+The tester's load and record check had no violation in four runs of 45 simulated minutes, with one, two and three historians, before these last fixes.
 
 ## Cost
 

@@ -56,7 +56,10 @@ void GroupChecker::check_movement(const Plant& plant) {
     const ActuatorReading& reading = actuators.get_readings()[actuators.get_drives()[index].reading];
     const ActuatorReading previous = std::exchange(readings_[actuator], reading);
     const Link& link = city_.model.links[city_.sites[actuator.site].actuators[actuator.index].link];
+    // A release and a new local latch can share a period, with the actuator free between them.
     if (reading.is_locked_out && previous.is_locked_out &&
+        (reading.orders.local_latch_count == previous.orders.local_latch_count ||
+         reading.orders.last_order_id == previous.orders.last_order_id) &&
         (link.kind == LinkKind::kPump ? reading.position > previous.position
                                       : reading.position != previous.position)) {
       add_violation("moved under a lockout",

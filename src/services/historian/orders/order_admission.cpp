@@ -103,8 +103,8 @@ std::vector<const StoredOrder*> find_release_targets(int64_t now_ms, const Order
     for (const StoredOrder*& target : targets) {
       const StoredOrder* last = &admission.entry.find_last_replacement(*target);
       // One execution frees one slot, and a linked successor may have been sent without replacing this one.
-      if (!admission.entry.get_held_orders().contains(target->id) ||
-          (target->successor_id == 0 && replacements_of_held.insert(last).second)) {
+      if (target->successor_id == 0 && (!admission.entry.get_held_orders().contains(target->id) ||
+                                        replacements_of_held.insert(last).second)) {
         target = last;
       }
     }

@@ -25,9 +25,14 @@ bool is_repeated_elsewhere(const ActuatorOrders& entry, const StoredOrder& locko
   return std::ranges::any_of(entry.orders, [&](const auto& item) {
     const StoredOrder& other = item.second;
     const LoggedOutcome* applied = entry.outcomes.find_outcome(other.id, OrderOutcome::kApplied);
+    const auto is_applied_since = [&](const StoredOrder& successor) {
+      const LoggedOutcome* outcome = entry.outcomes.find_outcome(successor.id, OrderOutcome::kApplied);
+      return outcome != nullptr && outcome->key > lockout.start_key;
+    };
     const bool is_concurrent =
         applied != nullptr ? applied->key > lockout.start_key
-                           : other.state == OrderState::kPending || other.sequence >= lockout.sequence;
+                           : other.state == OrderState::kPending || other.sequence >= lockout.sequence ||
+                                 entry.find_successor(other.id, is_applied_since) != nullptr;
     return other.action == OrderAction::kLockout && other.is_replicated() && is_concurrent &&
            is_same_author(other.author, lockout.author);
   });
