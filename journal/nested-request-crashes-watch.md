@@ -1,6 +1,6 @@
 # One request by an operator crashes `watch` (TL8)
 
-**Status.** Open.
+**Status.** Fixed; see [nested-given-crashed-watch](nested-given-crashed-watch.md).
 
 **Found by** a tester, at c8044460. Severity: low to medium. Source paths are under `src/`.
 

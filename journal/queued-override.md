@@ -1,6 +1,6 @@
 # An override whose request timed out replaces a later, acknowledged override (TL3)
 
-**Status.** Open.
+**Status.** Fixed; see [override-queued-in-watch](override-queued-in-watch.md).
 
 **Found by** a tester, at c8044460. Severity: medium to high. Source paths are under `src/`.
 

@@ -1,6 +1,6 @@
 # A release that waits at its password prompt ends a later lockout (TL11)
 
-**Status.** Open.
+**Status.** Fixed; see [release-at-its-prompt](release-at-its-prompt.md).
 
 **Found by** a tester, at c8044460. Severity: medium to high. Source paths are under `src/`.
 

@@ -1,6 +1,6 @@
 # Behind a balancing proxy, every release by name is refused (TL7)
 
-**Status.** Open.
+**Status.** Fixed; see [proxy-refused-releases](proxy-refused-releases.md).
 
 **Found by** a tester, at c8044460. Severity: medium to low. Source paths are under `src/`.
 

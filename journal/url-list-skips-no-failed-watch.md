@@ -1,6 +1,6 @@
 # `stormmesh lockout URL1,URL2` never tries the second URL while the first `watch` answers (TL4)
 
-**Status.** Open.
+**Status.** Fixed; see [url-list-stopped-at-a-failed-watch](url-list-stopped-at-a-failed-watch.md).
 
 **Found by** a tester, at c8044460. Severity: medium. Source paths are under `src/`.
 
