@@ -16,6 +16,9 @@ Levels are stored under the corrected date.
 **What if the historian is the wrong one?** A boot's clock is never set, so if it later agrees with the historian's, the stored lead was
 false, and is cleared with the run of equal leads before it. A lead that makes two boots overlap is ignored.
 
+On an overloaded machine, one run of MT8's script had no reading in its period; its store was gone, so I could not trace it. By reading, a
+status that arrives after the historian has read its clock and paused inflates the lead for the whole boot. The stamp now caps the lead.
+
 **Options that I dropped, by reasoning.** A vote of the sites against the historian fails when a power cut resets them all, and makes dates
 depend on the time of the report. Letting a logged step overrule a measurement moves a year's boot when its drift is corrected. A new table
 would have needed its own backup and replication, so the leads are rows of `clock_steps` with `previous_epoch` 0.

@@ -142,6 +142,18 @@ TEST_F(StatusStampTest, P3AWrongClockOfTheHistorianLeavesNoLeadOnceItIsSet) {
   EXPECT_THAT(steps, testing::Each(testing::Field(&ClockStep::step_ms, 0)));
 }
 
+TEST_F(StatusStampTest, ALeadIsAtMostThatOfTheStamp) {
+  network_.historian.reset();
+  Database database(network_.get_database_path(), StoreAccess::kReadWrite);
+  Transaction transaction(database);
+  ClockStepTable table(1);
+  table.add_lead(0, 0, 9, kDayMs, 3'600'000);
+  table.write_changed_steps(database);
+  transaction.commit();
+  EXPECT_THAT(read_clock_steps(database),
+              testing::Contains(testing::FieldsAre(0, 9, kHistorianClock, 3'600'000)));
+}
+
 TEST_F(StatusStampTest, ALevelHasItsTrueDateUnderAWrongClock) {
   run_for(7200);
   reboot_with_lag(3, -3'600'000);

@@ -61,6 +61,11 @@ std::vector<ClockStep> read_clock_steps(Database& database) {
 void ClockStepTable::add_lead(int64_t now_ms, SiteIndex site, uint32_t epoch, int64_t lead_ms,
                               int64_t stamp_lead_ms) {
   BootClock& clock = sites_[site];
+  // A pause between the historian's reading of its clock and of a status looks like a lead, but not by the
+  // stamp.
+  if (lead_ms >= kMinClockStepMs && lead_ms - stamp_lead_ms >= kMinClockStepMs) {
+    lead_ms = stamp_lead_ms - stamp_lead_ms % kSamplePeriod.count();
+  }
   lead_ms = std::abs(lead_ms) >= kMinClockStepMs ? lead_ms : 0;
   const bool is_agreeing = lead_ms == 0 && std::abs(stamp_lead_ms) < kMinClockStepMs;
   if (epoch > clock.epoch) {
