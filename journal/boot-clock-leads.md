@@ -1,6 +1,6 @@
 # A wrong clock moved a spill out of every return
 
-Found by a tester: MT8, MT11, MT9 and MT10. MP2 was a documented limit.
+Found by a tester: MT8, MT11, MT9, MT10 and TT3. MP2 was a documented limit.
 
 **How it showed.** With a clock an hour fast, 60 m3 were in neither of two consecutive, complete returns. Two boots with a reset clock took
 60 m3 out of an earlier return. A clock that was corrected by two days in a spill of 400 s gave a 12/24 count of 3. `levels` kept wrong dates.

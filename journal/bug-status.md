@@ -10,7 +10,7 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | CL6, CL8, CN12, TC4, TC9, TC13 | open | script |
 | CN21, LM2, LM6, LM9, OR2, OR4, OR6, TC10 | open | script |
 | LH2, LH11, LM3, LM5, MT3, MT5, TC14, TT11 | open | script |
-| MP1, MP6, MT1, MT6, TT3, TT6, TT7 | open | script |
+| MP1, MP6, MT1, MT6, TT6, TT7 | open | script |
 | CN17, DB1, DB2, DB3, LM4, S7, TL5, TL10 | open | script |
 | CN1, CN19, KL4, KL5, KL6, MT2, R2, S1 | open | script |
 | LM8, MT7, ST1, ST2, ST3, ST4, ST5, ST6, ST7, ST9, ST11, ST12, TT4, TT5, TT8, TT9, TT10 | open | script |
@@ -96,3 +96,4 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | TL4 | fixed | [url-list-stopped-at-a-failed-watch](url-list-stopped-at-a-failed-watch.md) |
 | TL7 | fixed | [proxy-refused-releases](proxy-refused-releases.md) |
 | TL8 | fixed | [nested-given-crashed-watch](nested-given-crashed-watch.md) |
+| TT3 | fixed | [boot-clock-leads](boot-clock-leads.md) |

@@ -1,6 +1,6 @@
 # One rain record with a future date makes later wet-weather spills dry-weather spills (TT3)
 
-**Status.** Open.
+**Status.** Fixed; see [boot-clock-leads](boot-clock-leads.md).
 
 **Found by** a tester, at c8044460. Severity: medium. Source paths are under `src/`.
 
