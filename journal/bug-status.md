@@ -13,7 +13,7 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | MP1, MP6, MT1, MT6, TT6, TT7 | open | script |
 | CN17, DB1, DB2, DB3, LM4, S7, TL5, TL10 | open | script |
 | CN1, CN19, KL4, KL5, KL6, MT2, R2, S1 | open | script |
-| LM8, MT7, ST1, ST2, ST3, ST4, ST5, ST6, ST7, ST9, ST11, ST12, TT4, TT5, TT8, TT9, TT10 | open | script |
+| LM8, MT7, TT4, TT5, TT8, TT9, TT10 | open | script |
 | CT2 | open | `test_known_harm`, `test_known_harm_of_a_delayed_step` |
 | CT4 | open | `test_known_harm` |
 | CT23 | open | `test_known_harm_of_an_island` |
@@ -41,7 +41,7 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | FL2, MP3, MP4, MP5, MP7 | open | **no test** |
 | DB4, DB5, DB6, DB7, PG11, PG13, PG14, R7 | open | **no test** |
 | KL7, KL8, KL9, KL10, R5, R6 | open | **no test** |
-| CU3, CU5, CU6, FD3, PG1, PG7, PG8, PG9, PG15, SI1, SI2, SI3, SI4, SI5, SI6, SI7, SI9, SI12 | open | **no test** |
+| CU3, CU5, CU6, FD3, PG9, PG15, SI1, SI2, SI3, SI4, SI5, SI6, SI7, SI9, SI12 | open | **no test** |
 | CU4, FL3, FL4, FL5, FL6, FL7, FL8, MP9, PF9, SI11, WC1, WC2, WC3, WC4, WC5, WC6, WC7, WC8, WC9, WC10, WC11, WC12, WC13, WC14, WC15, WC16, WC17, WC18, WC19, WC20, WC21, WC22, WC23, WC24, WC25 | open | **no test** |
 | what the fixes of LS4, CN4 and TC3 leave | open | **no test** |
 | FL1 | fixed | [chance-failures](chance-failures.md) |
@@ -97,3 +97,8 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | TL7 | fixed | [proxy-refused-releases](proxy-refused-releases.md) |
 | TL8 | fixed | [nested-given-crashed-watch](nested-given-crashed-watch.md) |
 | TT3 | fixed | [boot-clock-leads](boot-clock-leads.md) |
+| ST3, ST4, ST6 | fixed | [study-state-at-cuts](study-state-at-cuts.md) |
+| ST1, PG8 | fixed | [segment-weather](segment-weather.md) |
+| ST2, ST11, ST12 | fixed | [outage-in-a-record-of-depths](outage-in-a-record-of-depths.md) |
+| PG1, PG7 | fixed | [ponds-on-pages](ponds-on-pages.md) |
+| ST5, ST7, ST9 | fixed | [mixed-inputs-and-damaged-segments](mixed-inputs-and-damaged-segments.md) |

@@ -21,7 +21,7 @@ as the sewer had left them, and the dry-weather detector. The rules' step also r
 1. A join is `restore_state` and a new clock. The second list is gone, so state that a checkpoint has cannot be missing from a cut. A joined segment needs no warm-up.
 2. The check compares each node, tank soil and aquifer with its own tolerance, and every pump's setting. The old check of the total stays, so no cut passes that failed before.
    The scale is the store's range in the earlier segment, and not its capacity: a lagoon that gains 0.3% of its capacity in each segment would otherwise be reset for ever.
-3. A tolerance of 0 runs each segment once, from its predecessor. It is the default for `passive` up to 200,000 asset-days, and for a model with an outfall that drains onto
+3. A tolerance of 0 runs each segment once, from its predecessor. It is the default for a record that takes a minute or two (under `mesh` only with pumps or rules), and for a model with an outfall that drains onto
    land, whose surface no check compares.
 
 The third exists because no tolerance can keep the phase of a wet well. It is never forgotten, so only a serial run has it, and it moved one outfall of 255 m3 by 5%. A serial
@@ -54,8 +54,16 @@ first 12. `CutState.EachVolumeHasItsOwnTolerance` and `SegmentPlan.WithoutAToler
 | by default, which is serial at their size | 300, each with identical volumes |
 | at a tolerance of 0.5%, as a large record has | 286. The 14 were not traced one by one |
 
+Under `mesh`, 20 towns (seeds 500 to 519) ran with two radio seeds each, not eight, and broke no promise. The mean river spill of 18 is within 0.3% of unbroken runs'. One is 1.4% lower,
+with a standard error of 1.0%, and one spills under 0.05 m3 unbroken and nothing in the study.
+
+The model of FD3 was not available. Over 50 days, of which 19 have its storms, `polder-1002` gives 24,535 m3 under `passive` both ways, and 14,506 against 14,403 m3 under `mesh` with one seed. It now runs
+in sequence, in 28 s.
+
 ## What the change broke on the way
 
 - Under `passive`, a segment with an order commissioned its own city, so the storage trial started from the inherited state. The old join ignored the state's header; the new one refused it.
   Commissioning is now of the record.
+- At first only `passive` ran in sequence. In town 511, `mesh` then had another phase at a well that no controller affects, so its mean of eight seeds was 13.7% under unbroken runs, and the
+  saving read 78 m3 for 51. Both policies now keep the phase, or both lose it alike. `test_the_phase_of_a_wet_well_is_no_effect_of_control` shows that.
 - With `passive` first in the queue, a frozen Dask worker could hold the only segments of a policy that had no measured rate, and the study waited for ever. Such a policy now borrows the other's.

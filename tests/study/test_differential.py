@@ -36,6 +36,16 @@ def test_each_outfall_and_storm_agrees_with_an_unbroken_run(tmp_path: Path, seed
         [storm["inflow_ml"] for storm in summary["storms"]], rel=1e-4)
 
 
+def test_the_phase_of_a_wet_well_is_no_effect_of_control(tmp_path: Path) -> None:
+    """CSO1 is the overflow of a wet well that no controller affects."""
+    scenario = write_town(tmp_path, 511, has_control=True)
+    run_program("study", scenario, "--out", tmp_path / "study", "--jobs", 2)
+    rows = [row for row in read_rows(tmp_path / "study/annual.csv") if row["outfall"] == "CSO1"]
+    passive_m3, mesh_m3 = (sum(float(row["volume_m3"]) for row in rows if row["policy"] == policy)
+                           for policy in ("passive", "mesh"))
+    assert passive_m3 > 100 and mesh_m3 == pytest.approx(passive_m3, rel=1e-3)
+
+
 @pytest.mark.parametrize("seed", SEEDS)
 def test_each_outfall_agrees_at_the_tolerance_of_a_large_city(tmp_path: Path, seed: int) -> None:
     scenario = write_town(tmp_path, seed)

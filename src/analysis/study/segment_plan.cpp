@@ -3,15 +3,28 @@
 #include <algorithm>
 
 #include "model/city/unit_conversions.h"
+#include "model/plant/native/time_step.h"
 
 namespace stormmesh {
 namespace {
 
 // The limit on harm of a storm's river spill.
 constexpr double kDefaultTolerancePercent = 0.5;
-// Under `passive`, one core simulates this product of a model's links and subcatchments and of its days in
-// about a minute.
-constexpr double kMaxSerialAssetDays = 200'000;
+// Of estimate_serial_cost(). One core simulates this under `mesh` in one or two minutes.
+constexpr double kMaxSerialCost = 100'000;
+
+// In days of one link at the longest step. The weights are rough ratios of Lindmere and of towns of 20 links.
+double estimate_serial_cost(const City& city) {
+  constexpr double kLongestStepMs = 2500;
+  constexpr double kSiteCost = 4;
+  constexpr double kFixedCost = 200;
+  const Model& model = city.model;
+  const auto step_ms = static_cast<double>(native::choose_step_ms(city, native::Sections(model)));
+  return (static_cast<double>(model.links.size()) * kLongestStepMs / step_ms +
+          static_cast<double>(model.subcatchments.size()) +
+          kSiteCost * static_cast<double>(city.sites.size()) + kFixedCost) *
+         model.options.duration_s / kSecondsPerDay;
+}
 
 struct PlanEntry {
   Segment segment;
@@ -84,15 +97,17 @@ SegmentPlan plan_serial_segments(Policy policy, std::span<const int64_t> cut_tim
 
 }  // namespace
 
-// Any tolerance loses the phase of the pumps, which can decide a small spill. `passive` has no other scatter,
-// so it is exact wherever that costs little.
-double choose_cut_tolerance_percent(const Model& model, Policy policy) {
-  const double asset_days = static_cast<double>(model.links.size() + model.subcatchments.size()) *
-                            model.options.duration_s / kSecondsPerDay;
+// Any tolerance loses the phase of a cycle, which can decide a small spill, so a cheap record runs in
+// sequence. If only one policy kept that phase, it would count as the effect of control.
+double choose_cut_tolerance_percent(const City& city, Policy policy) {
+  const Model& model = city.model;
+  const bool can_cycle =
+      !model.rules.empty() || std::ranges::count(model.links, LinkKind::kPump, &Link::kind) > 0;
   // No CutState has the surface and the soil that receive an outfall's water.
   const bool has_routed_outfall = std::ranges::any_of(
       model.nodes, [](const Node& node) { return node.outfall.route_to_subcatchment != kNoIndex; });
-  return has_routed_outfall || (policy == Policy::kPassive && asset_days <= kMaxSerialAssetDays)
+  return has_routed_outfall ||
+                 ((policy == Policy::kPassive || can_cycle) && estimate_serial_cost(city) <= kMaxSerialCost)
              ? 0
              : kDefaultTolerancePercent;
 }

@@ -23,7 +23,7 @@ inline int64_t compute_mismatch_ml(const SegmentResult& earlier, const SegmentRe
 }
 
 // The tolerance of `policy` if the user sets none.
-double choose_cut_tolerance_percent(const Model& model, Policy policy);
+double choose_cut_tolerance_percent(const City& city, Policy policy);
 
 // If the fraction of `tolerance` is 0, every segment runs once, after the one before it. The final plan
 // does not depend on the order in which `results` arrive.

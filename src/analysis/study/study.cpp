@@ -69,13 +69,13 @@ class Study {
   }
 
  private:
-  double get_cut_tolerance_percent(Policy policy) const {
-    return options_.cut_tolerance_percent.value_or(choose_cut_tolerance_percent(city_.model, policy));
+  double select_cut_tolerance_percent(Policy policy) const {
+    return options_.cut_tolerance_percent.value_or(choose_cut_tolerance_percent(city_, policy));
   }
 
   SegmentPlan plan_policy(Policy policy) const {
     return plan_segments(policy, cut_times_ms_, results_,
-                         {get_cut_tolerance_percent(policy) / 100, pump_phase_ml_});
+                         {cut_tolerances_percent_.at(policy) / 100, pump_phase_ml_});
   }
 
   std::vector<Segment> list_missing_segments() const {
@@ -138,7 +138,7 @@ class Study {
             {"has_control", controlled_policy_ == Policy::kMesh},
             {"has_coupled_hydrology", has_coupled_hydrology(city_.model)},
             {"min_counted_flow_lps", kMinCountedFlowLps},
-            {"cut_tolerance_percent", get_cut_tolerance_percent(controlled_policy_)},
+            {"cut_tolerance_percent", cut_tolerances_percent_.at(controlled_policy_)},
             {"pump_phase_ml", pump_phase_ml_}};
   }
 
@@ -158,6 +158,9 @@ class Study {
   const City city_;
   const RainRecord wet_weather_;
   const std::vector<int64_t> cut_times_ms_;
+  const std::map<Policy, double> cut_tolerances_percent_{
+      {Policy::kPassive, select_cut_tolerance_percent(Policy::kPassive)},
+      {Policy::kMesh, select_cut_tolerance_percent(Policy::kMesh)}};
   const double pump_phase_ml_ = compute_pump_phase_ml(city_.model);
   const StudyDirectory directory_;
   SegmentResults results_;
