@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <ranges>
 
 #include "model/city/cross_section.h"
 #include "model/commissioning/link_ratings.h"
+#include "model/commissioning/reaches.h"
 
 namespace stormmesh {
 namespace {
@@ -18,30 +20,57 @@ constexpr double kPartFullFraction = 0.7;
 constexpr double kMinHeldFraction = 0.55;
 constexpr double kTwiceGravityMps2 = 19.62;
 
+// The largest pump of each station that discharges into `node`. Stations can start at the same time.
+double sum_starting_flows_m3s(const City& city, uint32_t node) {
+  std::map<uint32_t, double> flows_by_well_m3s;
+  for (const uint32_t link : city.adjacency.get_incoming_links(node)) {
+    if (const Link& pump = city.model.links[link];
+        pump.kind == LinkKind::kPump && pump.pump.kind != PumpKind::kIdeal) {
+      double& flow_m3s = flows_by_well_m3s[pump.from_node];
+      flow_m3s = std::max(flow_m3s, estimate_link_capacity_m3s(city.model, pump, pump.from_node,
+                                                               city.depth_limits_m[pump.from_node]));
+    }
+  }
+  double sum_m3s = 0;
+  for (const auto& [well, flow_m3s] : flows_by_well_m3s) {
+    sum_m3s += flow_m3s;
+  }
+  return sum_m3s;
+}
+
+bool is_pipe(const Model& model, uint32_t link) {
+  return link != kNoIndex && model.links[link].kind == LinkKind::kConduit &&
+         model.links[link].section.shape != SectionShape::kDummy;
+}
+
+// Of the pipe below `node`, and of an inverted siphon that follows it, which is always full.
+double compute_inertia_s2_per_m2(const Model& model, const DrainageTree& tree, uint32_t node) {
+  double inertia_s2_per_m2 = 0;
+  do {
+    const Link& pipe = model.links[tree.get_outlet_link(node)];
+    inertia_s2_per_m2 += 2 * pipe.conduit.length_m /
+                         (kTwiceGravityMps2 * SectionGeometry(pipe.section, model).get_full_area_m2() *
+                          pipe.section.barrel_count);
+    node = tree.get_next_node(node);
+  } while (is_pipe(model, tree.get_outlet_link(node)) &&
+           find_drain_level_m(model, tree, node) >
+               model.nodes[node].invert_m + model.links[tree.get_outlet_link(node)].section.full_depth_m);
+  return inertia_s2_per_m2;
+}
+
 // A pump that starts against a full pipe must accelerate all of its water, and the manhole at `index` rises
 // as a surge tank does. Returns the depth that leaves height for that, or else that keeps the pipe part full.
 double compute_surge_limit_m(const City& city, const DrainageTree& tree, uint32_t index) {
   const Model& model = city.model;
   const Node& node = model.nodes[index];
-  double flow_m3s = 0;
-  for (const uint32_t link : city.adjacency.get_incoming_links(index)) {
-    if (const Link& pump = model.links[link];
-        pump.kind == LinkKind::kPump && pump.pump.kind != PumpKind::kIdeal) {
-      flow_m3s = std::max(flow_m3s, estimate_link_capacity_m3s(model, pump, pump.from_node,
-                                                               city.depth_limits_m[pump.from_node]));
-    }
-  }
+  const double flow_m3s = sum_starting_flows_m3s(city, index);
   const uint32_t outlet = tree.get_outlet_link(index);
-  if (flow_m3s == 0 || node.kind == NodeKind::kStorage || outlet == kNoIndex ||
-      model.links[outlet].kind != LinkKind::kConduit ||
-      model.links[outlet].section.shape == SectionShape::kDummy) {
+  if (flow_m3s == 0 || node.kind == NodeKind::kStorage || !is_pipe(model, outlet)) {
     return INFINITY;
   }
   const Link& pipe = model.links[outlet];
   const SectionGeometry geometry(pipe.section, model);
-  const double inertia_s2_per_m2 =
-      2 * pipe.conduit.length_m /
-      (kTwiceGravityMps2 * geometry.get_full_area_m2() * pipe.section.barrel_count);
+  const double inertia_s2_per_m2 = compute_inertia_s2_per_m2(model, tree, index);
   const double surge_m =
       kSurgeDampingFactor * flow_m3s * std::sqrt(inertia_s2_per_m2 / model.options.min_surface_area_m2);
   const double crown_m = get_link_elevation_m(model, pipe, index) - node.invert_m +

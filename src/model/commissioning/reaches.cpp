@@ -97,17 +97,6 @@ void add_node_to_reach(const City& city, const DrainageTree& tree, uint32_t node
   }
 }
 
-// The level down to which `node` drains by gravity. In a siphon that lies above its invert.
-double find_drain_level_m(const Model& model, const DrainageTree& tree, uint32_t node) {
-  double level_m = model.nodes[node].invert_m;
-  while (tree.get_outlet_link(node) != kNoIndex &&
-         model.links[tree.get_outlet_link(node)].kind != LinkKind::kPump) {
-    node = tree.get_next_node(node);
-    level_m = std::max(level_m, model.nodes[node].invert_m);
-  }
-  return level_m;
-}
-
 // Floods the network from the node of `site` by any link, as far as other actuators and the sewer below.
 PoolTable measure_connected_pool(const City& city, const DrainageTree& tree, const Site& site,
                                  double top_depth_m) {
@@ -156,6 +145,16 @@ PoolTable measure_connected_pool(const City& city, const DrainageTree& tree, con
 }
 
 }  // namespace
+
+double find_drain_level_m(const Model& model, const DrainageTree& tree, uint32_t node) {
+  double level_m = model.nodes[node].invert_m;
+  while (tree.get_outlet_link(node) != kNoIndex &&
+         model.links[tree.get_outlet_link(node)].kind != LinkKind::kPump) {
+    node = tree.get_next_node(node);
+    level_m = std::max(level_m, model.nodes[node].invert_m);
+  }
+  return level_m;
+}
 
 void measure_reaches(const City& city, const DrainageTree& tree, Commissioning& commissioning) {
   const Model& model = city.model;
