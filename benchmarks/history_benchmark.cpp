@@ -261,10 +261,12 @@ class HistoryWriter {
       meters.emplace_back(meters.size(), store, std::move(ledgers));
     }
     MeterRegistry registry(catalogue_, true);
+    FrozenVolumes frozen_volumes(database_);
     for (size_t site = 0; site < meters.size(); ++site) {
       meters[site].invalidate_volumes(std::nullopt);
       registry.record_changes(site, meters[site], {});
-      registry.correct_volumes([&](SiteIndex index) -> SiteMeters& { return meters[index]; }, store, table);
+      registry.correct_volumes([&](SiteIndex index) -> SiteMeters& { return meters[index]; }, store, table,
+                               frozen_volumes);
     }
     transaction.commit();
   }
