@@ -9,10 +9,10 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | CL4, CL7, CL11, CL12, CN16, TC8, TT1 | open | script |
 | CL6, CL8, CN12, TC4, TC9, TC13 | open | script |
 | CN21, LM2, LM6, LM9, OR2, OR4, OR6, TC10 | open | script |
-| LH2, LH11, LM3, LM5, MT3, MT5, TC14, TT11 | open | script |
-| MP1, MP6, MT1, MT6, TT6, TT7 | open | script |
-| CN17, DB1, DB2, DB3, LM4, S7, TL5, TL10 | open | script |
-| CN1, CN19, KL4, KL5, KL6, MT2, R2, S1 | open | script |
+| LH2, LH11, LM3, LM5, TC14, TT11 | open | script |
+| MP1, MP6, MT6, TT6, TT7 | open | script |
+| CN17, DB1, DB2, DB3, LM4, TL5, TL10 | open | script |
+| KL4, KL5, KL6, R2 | open | script |
 | LM8, MT7, TT4, TT5, TT8, TT9, TT10 | open | script |
 | CT2 | open | `test_known_harm`, `test_known_harm_of_a_delayed_step` |
 | CT4 | open | `test_known_harm` |
@@ -27,20 +27,19 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | CT22 | open | `AConstantZeroIsSuspect` |
 | OR8 | open | `AGatewayThatDiedLongBeforeARestart` |
 | LH6 | open | `TheLevelsOfASiteBehind` |
-| KL1 | open | `test_a_historian_that_missed_a_revocation` |
 | KL2 | open | `test_a_copy_from_before_the_first_account` |
 | KL3 | open | `test_a_rotation_replaces` |
 | SI8 | open | `test_five_gates_that_each_save_a_third` |
 | CU1 | open | `test_a_run_survives_the_loss` |
 | CU2 | open | `test_the_audit_checks_every_lease` |
 | SI10 | open | `test_an_interrupted_run_of_a_release` |
-| CT6, CT7, CT8, CT14, CT15, CT17, CT18, CT19, CT20, CT24, CT26, CT27 | open | **no test** |
+| CT6, CT7, CT8, CT14, CT15, CT17, CT18, CT19, CT20, CT26, CT27 | open | **no test** |
 | CT16, CT25, FD5, PF1, PF2, PF3, PF6, PF7, PF8 | open | **no test** |
 | OR1, OR3, OR5, OR9, OR10, OR11, OR12, OR13, OR14, OR15 | open | **no test** |
 | FD6, LH1, LH3, LH4, LH5, LH7, LH8, LH9, LH10, LH12, MP8 | open | **no test** |
 | FL2, MP3, MP4, MP5, MP7 | open | **no test** |
 | DB4, DB5, DB6, DB7, PG11, PG13, PG14, R7 | open | **no test** |
-| KL7, KL8, KL9, KL10, R5, R6 | open | **no test** |
+| KL7, KL8, KL9, KL10, R6 | open | **no test** |
 | CU3, CU5, CU6, FD3, PG9, PG15, SI1, SI2, SI3, SI4, SI5, SI6, SI7, SI9, SI12 | open | **no test** |
 | CU4, FL3, FL4, FL5, FL6, FL7, FL8, MP9, PF9, SI11, WC1, WC2, WC3, WC4, WC5, WC6, WC7, WC8, WC9, WC10, WC11, WC12, WC13, WC14, WC15, WC16, WC17, WC18, WC19, WC20, WC21, WC22, WC23, WC24, WC25 | open | **no test** |
 | what the fixes of LS4, CN4 and TC3 leave | open | **no test** |
@@ -102,3 +101,11 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | ST2, ST11, ST12 | fixed | [outage-in-a-record-of-depths](outage-in-a-record-of-depths.md) |
 | PG1, PG7 | fixed | [ponds-on-pages](ponds-on-pages.md) |
 | ST5, ST7, ST9 | fixed | [mixed-inputs-and-damaged-segments](mixed-inputs-and-damaged-segments.md) |
+| CT24 | fixed | [surge-into-a-siphon](surge-into-a-siphon.md) |
+| S1, CN1, MT2 | fixed | [rotation-cut-off-the-installed-watch](rotation-cut-off-the-installed-watch.md) |
+| KL1 | fixed | [missed-revocation](missed-revocation.md) |
+| CN19 | fixed | [unconfirmed-accounts](unconfirmed-accounts.md) |
+| MT3 | fixed | [export-overwrote-the-last-period](export-overwrote-the-last-period.md) |
+| MT1 | fixed | [frozen-volumes-in-every-store](frozen-volumes-in-every-store.md) |
+| S7, R5 | fixed | [watch-service-restarts](watch-service-restarts.md) |
+| MT5 | fixed | [upgrade-order-for-overlapping-readings](upgrade-order-for-overlapping-readings.md) |
