@@ -111,6 +111,7 @@ overtaken starts with a status line that names its successor.
 - [local-latches-of-two-plcs](local-latches-of-two-plcs.md): Giving the local latches of successive PLCs distinct ids.
 - [orders-in-force](orders-in-force.md) (replaced): An order lives in the PLC, and only the PLC's state acknowledges it.
 - [orders](orders.md) (replaced): The gateways log a copy of each order, so that it outlasts the historian's disk.
+- [orders-with-different-views](orders-with-different-views.md): Historians that decide one order from different views.
 
 ## Decisions: Site log and its delivery
 
@@ -271,6 +272,8 @@ overtaken starts with a status line that names its successor.
 - [ci-time](ci-time.md): Bringing CI from about 45 minutes to about 20.
 - [manual-field-pages](manual-field-pages.md): Rewriting the manual's pages on the field programs.
 - [manual-simulation-pages](manual-simulation-pages.md): Rewriting the README and the pages on simulation, and indexing this journal.
+- [bug-status](bug-status.md): The state of every known bug.
+- [leads-from-outside-tests](leads-from-outside-tests.md): Leads from the tests from outside at c8044460.
 
 ## Bugs: Control law
 
@@ -304,6 +307,9 @@ overtaken starts with a status line that names its successor.
 - [surge-erased-excess](surge-erased-excess.md): A brief surge erased the governor's excess.
 - [unproven-exemptions](unproven-exemptions.md) (partly replaced): Three releases that nothing backed.
 - [unproven-inflow](unproven-inflow.md): The governor backed releases with inflow that was not there.
+- [first-boot-on-stored-water](first-boot-on-stored-water.md): A first boot took stored water for a gauge's offset.
+- [opening-in-a-rest-as-wear](opening-in-a-rest-as-wear.md): A gate's opening in a rest counted as wear at the wake.
+- [restarts-keep-gate-shut](restarts-keep-gate-shut.md): A cut-off site that restarts every 4 minutes keeps its gate shut without limit.
 
 ## Bugs: Rain permits and cloudbursts
 
@@ -317,16 +323,26 @@ overtaken starts with a status line that names its successor.
 - [relief-flow-hid-a-cloudburst](relief-flow-hid-a-cloudburst.md) (replaced): A relief pipe hid a cloudburst.
 - [steps-passed-for-a-cloudburst](steps-passed-for-a-cloudburst.md) (replaced): Two kinds of step passed for a cloudburst.
 - [overflow-share-of-an-inlet](overflow-share-of-an-inlet.md) (replaced): Commissioning lent an overflow that does not exist.
+- [safe-depths](safe-depths.md): Control flooded streets at the defaults.
+- [no-permit-no-storage](no-permit-no-storage.md): Sites went on filling without a permit.
+- [river-gate-stores-water](river-gate-stores-water.md): A site that shuts only a river gate had no trial and no permit.
+- [end-of-a-rain-gauge](end-of-a-rain-gauge.md): Far from a dead gauge, a permit outlasts its 4 minutes.
+- [clock-step-ends-revocation](clock-step-ends-revocation.md): A forward step of the wall clock ends a revocation.
+- [partial-apply-renumbers-rain-zones](partial-apply-renumbers-rain-zones.md): After an incomplete `apply` that adds a rain gauge, a site is not revoked in a cloudburst.
 
 ## Bugs: Commissioning
 
 - [commissioning-misread-models](commissioning-misread-models.md): Commissioning misread four kinds of model.
 - [gates-into-different-nodes](gates-into-different-nodes.md) (partly open): Gates into different nodes added river spill.
 - [reach-smaller-than-a-pump-run](reach-smaller-than-a-pump-run.md): A reach that one pump fills in seconds.
+- [surge-into-a-siphon](surge-into-a-siphon.md): Two stations that start together flooded their manhole.
 
 ## Bugs: Leases, radio and links
 
 - [silent-branch-behind-a-relay](silent-branch-behind-a-relay.md): A silent branch's flow was granted again behind a relay.
+- [shared-pipes](shared-pipes.md): Branches were each granted the whole of a pipe.
+- [age-of-own-sample](age-of-own-sample.md): A site without a valid sample went on sending its last figures as fresh.
+- [pause-and-frame-age](pause-and-frame-age.md): A pause between two clock readings was missing from a frame's age.
 
 ## Bugs: Safety guard, sensors and PLCs
 
@@ -372,6 +388,20 @@ overtaken starts with a status line that names its successor.
 - [learned-gap-on-a-lossy-line](learned-gap-on-a-lossy-line.md): On a lossy serial line, the learned pause blocked every write.
 - [silent-plc-blocks-radio](silent-plc-blocks-radio.md): A silent PLC held up the alarms behind its site.
 - [plc-failure-after-a-pause](plc-failure-after-a-pause.md): A pause of the controller raised `plc_failure`.
+- [actuator-short-of-target](actuator-short-of-target.md): A working actuator that missed its target kept its last setting.
+- [boot-count-overflow](boot-count-overflow.md): One boot counter of 0xFFFFFFFF from the PLC disables the site permanently.
+- [damped-zero-level](damped-zero-level.md): A level gauge that fails to 0 through its damping, or during a restart, is trusted for 300 s.
+- [end-of-control](end-of-control.md): A change to shadow mode left a driven pump to the watchdog.
+- [feedback-offset-voids-pump-limits](feedback-offset-voids-pump-limits.md): With the reference PLC program, a feedback of 0.003 at a stopped pump voids all pump limits.
+- [frozen-downstream-level](frozen-downstream-level.md): A frozen downstream level is trusted, and opens the gate against a full sewer with no alarm.
+- [invalid-actuator-readings](invalid-actuator-readings.md): One bad register disabled a whole site, and another was trusted.
+- [pump-limits-and-feedback](pump-limits-and-feedback.md): A pump's limits did not hold while its feedback lagged.
+- [rain-register-exception](rain-register-exception.md): A Modbus exception for the rain counter alone disables the site's control and lockouts.
+- [refused-writes-raise-no-alarm](refused-writes-raise-no-alarm.md): A PLC that refuses writes raises no alarm at rest, while a lockout fails again and again.
+- [release-within-rest](release-within-rest.md): A release started a handed-over pump within its minimum rest.
+- [stalled-actuator-keeps-its-setting](stalled-actuator-keeps-its-setting.md): A working actuator that misses its target by 1.5% (gate) or 6% (pump) is left at its last setting.
+- [takeover-during-ramp-down](takeover-during-ramp-down.md): A takeover restarts a pump 3 s after the PLC's own logic stopped it.
+- [version-in-the-plc](version-in-the-plc.md): An old disk image drove with withdrawn limits.
 
 ## Bugs: Orders
 
@@ -421,6 +451,31 @@ overtaken starts with a status line that names its successor.
 - [site-latch-end-times](site-latch-end-times.md) (replaced): A site's latch was listed with wrong end times.
 - [site-latch-identity](site-latch-identity.md) (replaced): An old release cleared a latch that was set at the site.
 - [slow-clock-and-latch](slow-clock-and-latch.md) (replaced): A slow site clock kept an outranked override.
+- [cut-off-historian-refused-lockouts](cut-off-historian-refused-lockouts.md): A cut-off historian refused the lockout of a free actuator.
+- [fast-peer-answers-unknown](fast-peer-answers-unknown.md): A peer whose clock is ahead answers `unknown`, "no longer sent", and the override then starts.
+- [latch-and-release-without-end](latch-and-release-without-end.md): Two historians latched and released one lockout without end.
+- [local-latch-beside-four-lockouts](local-latch-beside-four-lockouts.md): Beside four lockouts, the local latch was listed as ended.
+- [lockout-at-another-plc](lockout-at-another-plc.md): Another site's PLC acknowledged a lockout.
+- [lockout-at-another-sites-plc](lockout-at-another-sites-plc.md): A lockout is `acknowledged` by another site's PLC, although the test stamp shows the mismatch.
+- [lockout-burst-exhausted-watch](lockout-burst-exhausted-watch.md): A burst of lockouts exhausted `watch`.
+- [override-queued-in-watch](override-queued-in-watch.md): An override that had timed out replaced a later one.
+- [peer-override-called-unknown](peer-override-called-unknown.md): An override was answered `unknown`, and moved its gate later.
+- [proxy-refused-releases](proxy-refused-releases.md): Behind a balancing proxy, every release by name was refused.
+- [queued-override](queued-override.md): An override whose request timed out replaces a later, acknowledged override.
+- [refusal-blamed-a-restart](refusal-blamed-a-restart.md): Beside a cut-off historian, every refusal exited 1.
+- [release-at-its-prompt](release-at-its-prompt.md): A release at its password prompt ended a later lockout.
+- [release-at-password-prompt](release-at-password-prompt.md): A release that waits at its password prompt ends a later lockout.
+- [release-behind-balancing-proxy](release-behind-balancing-proxy.md): Behind a balancing proxy, every release by name is refused.
+- [release-missed-an-override](release-missed-an-override.md): A release was `acknowledged`, and its author's override stayed.
+- [release-of-a-withdrawn-override](release-of-a-withdrawn-override.md): The release of a withdrawn override was refused.
+- [released-lockout-latched-again](released-lockout-latched-again.md): A returning historian latched a released lockout again.
+- [replaced-override-took-effect](replaced-override-took-effect.md): An override that a later one had replaced took effect.
+- [running-override-listed-as-ended](running-override-listed-as-ended.md): A running override was listed as ended by one that nobody sent.
+- [silent-first-address](silent-first-address.md): A silent first address blocked `stormmesh lockout URL`.
+- [superseded-lockout-latched](superseded-lockout-latched.md): A `superseded` lockout latched.
+- [url-list-skips-no-failed-watch](url-list-skips-no-failed-watch.md): `stormmesh lockout URL1,URL2` never tries the second URL while the first `watch` answers.
+- [url-list-stopped-at-a-failed-watch](url-list-stopped-at-a-failed-watch.md): A list of URLs stopped at a `watch` that reached no historian.
+- [viewers-blocked-a-lockout](viewers-blocked-a-lockout.md): Viewers of a frozen store blocked `stormmesh lockout URL`.
 
 ## Bugs: Site log and its delivery
 
@@ -437,6 +492,15 @@ overtaken starts with a status line that names its successor.
 - [log-of-another-deployment](log-of-another-deployment.md): A new deployment took in a rehearsal's log.
 - [ring-hole-hides-records](ring-hole-hides-records.md): Two zeroed pages hid all later records.
 - [unmarked-losses](unmarked-losses.md): Two losses had no mark.
+- [final-with-one-replica](final-with-one-replica.md): A record was final with one replica, on its own site's disk.
+- [order-copies-filled-a-ring](order-copies-filled-a-ring.md): Copies of orders filled a gateway's ring.
+- [pause-raised-the-upload-timeout](pause-raised-the-upload-timeout.md): One pause raised a site's upload timeout to 500 s.
+- [read-error-at-boot](read-error-at-boot.md): A read error of 3 minutes at a boot turns intact, synced records into a permanent gap.
+- [rebooting-gateway](rebooting-gateway.md): One rebooting gateway stalled every log.
+- [records-hidden-by-a-boot](records-hidden-by-a-boot.md): A read error at a boot made intact records a permanent gap.
+- [ring-replay-delays-boot](ring-replay-delays-boot.md): Without its first record, a boot reads the whole ring once for each gate, so an outage of 48 s trips the site.
+- [unwritable-page](unwritable-page.md): A page that fails only writes stopped a site's log.
+- [unwritable-ring-page](unwritable-ring-page.md): One page of the ring that fails writes stops the site's log, control and lockouts permanently.
 
 ## Bugs: Historian, backup and restore
 
@@ -473,6 +537,15 @@ overtaken starts with a status line that names its successor.
 - [levels-after-a-clock-step](levels-after-a-clock-step.md): Levels were dropped after a site's clock was set back.
 - [levels-of-a-suspect-sensor](levels-of-a-suspect-sensor.md): A failed sensor's level was stored as 0.
 - [rejected-level-stored-as-a-depth](rejected-level-stored-as-a-depth.md): A rejected level reading was stored as a depth.
+- [complete-by-timeout](complete-by-timeout.md): A historian called itself complete when a source fell silent.
+- [export-overwrote-the-last-period](export-overwrote-the-last-period.md): Each monthly `export` overwrote the last.
+- [fast-clock-selects-cut-off-store](fast-clock-selects-cut-off-store.md): A clock that is 10 s ahead makes every reader prefer a cut-off historian.
+- [frozen-volumes-in-every-store](frozen-volumes-in-every-store.md): Two historians gave different returns for one period.
+- [one-list-of-tables](one-list-of-tables.md): A restore dropped the clock steps, and restored levels never reached a peer.
+- [removed-historian](removed-historian.md): `apply` removed the only historian with the history.
+- [selector-keeps-store-without-district](selector-keeps-store-without-district.md): Every reader keeps the store of a historian that has lost one gateway, so that district's spill never pages.
+- [slow-postgres-statement](slow-postgres-statement.md): A slow PostgreSQL server was taken for a frozen one.
+- [store-choice](store-choice.md): Readers kept the store of a historian that missed a spill.
 
 ## Bugs: Meters and spill records
 
@@ -520,6 +593,16 @@ overtaken starts with a status line that names its successor.
 - [spill-split-before-the-first-stop](spill-split-before-the-first-stop.md): Restarts split a slow meter's first spill.
 - [spill-start-after-a-wrong-value](spill-start-after-a-wrong-value.md): A spill after a wrong value started too early.
 - [marks-without-a-cause](marks-without-a-cause.md): A level's debouncing counted samples, and so marked intervals after a spill had ended.
+- [added-site-has-no-crest](added-site-has-no-crest.md): A site that `apply` adds or renames at an unmetered overflow never detects a spill.
+- [boot-clock-leads](boot-clock-leads.md): A wrong clock moved a spill out of every return.
+- [future-rain-record](future-rain-record.md): One rain record with a future date makes later wet-weather spills dry-weather spills.
+- [rain-blips](rain-blips.md): A rain counter's blip was booked as rain.
+- [returning-site-total](returning-site-total.md): A returning site's total reads as exact before its outage's volume has arrived.
+- [revoked-gauge-stays-in-returns](revoked-gauge-stays-in-returns.md): A gauge site that was revoked and then removed lowers the rain of every later return.
+- [revoked-site-keeps-moved-meter](revoked-site-keeps-moved-meter.md): An outfall whose meter has moved away from a revoked site stays with that site.
+- [slow-site-clock-blanks-outfall](slow-site-clock-blanks-outfall.md): A site whose date is over 30 minutes behind has an unknown outfall for good.
+- [spill-witnesses](spill-witnesses.md): No evidence read as no spill.
+- [undated-water](undated-water.md): An outage counted as discharge.
 
 ## Bugs: Deployment
 
@@ -540,6 +623,11 @@ overtaken starts with a status line that names its successor.
 - [ring-does-not-grow](ring-does-not-grow.md): A site that gained a gate kept the ring of a sensor.
 - [spool-does-not-grow](spool-does-not-grow.md): A gateway kept its first spool, however its branch grew.
 - [released-formats-changed-in-place](released-formats-changed-in-place.md): Two released formats were changed in place.
+- [missed-revocation](missed-revocation.md): A historian that missed `revoke` took the revoked gateway's records.
+- [reinstate-without-row](reinstate-without-row.md): `apply --reinstate` of a site without a row prints "Done.", and then blocks `rotate-keys` and `apply`.
+- [rotation-cut-off-the-installed-watch](rotation-cut-off-the-installed-watch.md): `rotate-keys` cut off the installed `watch`.
+- [upgrade-order-for-overlapping-readings](upgrade-order-for-overlapping-readings.md): The upgrade stopped at a reading that overlaps the control block.
+- [watch-service-restarts](watch-service-restarts.md): The `watch` service stopped for good, and missed a renewed certificate.
 
 ## Bugs: Control room, statuses and alarms
 
@@ -561,6 +649,12 @@ overtaken starts with a status line that names its successor.
 - [removed-site-shown-as-reporting](removed-site-shown-as-reporting.md): A removed site showed as reporting for good.
 - [open-display-errors](open-display-errors.md): A false `cut_off` after a detour, and wrong end times at a local latch.
 - [open-limits-of-statuses-and-keys](open-limits-of-statuses-and-keys.md) (partly open): Holes in the levels, keys that a rotation keeps, and crashes that cannot be told from loss.
+- [alert-identity](alert-identity.md): A second failure never paged, and lasting alerts resolved.
+- [nested-given-crashed-watch](nested-given-crashed-watch.md): A deeply nested `given` crashed `watch`.
+- [nested-request-crashes-watch](nested-request-crashes-watch.md): One request by an operator crashes `watch`.
+- [own-alarm-action-not-shown](own-alarm-action-not-shown.md): With two historians, a login does not see its own alarm action at once.
+- [shelving-under-fast-clock](shelving-under-fast-clock.md): A shelving under a fast clock vanishes at the correction, and hides a later spill.
+- [unconfirmed-accounts](unconfirmed-accounts.md): A `watch` without a historian trusted its accounts for ever.
 
 ## Bugs: Native plant and EPA SWMM
 
@@ -586,6 +680,7 @@ overtaken starts with a status line that names its successor.
 - [rain-file-without-line-feed](rain-file-without-line-feed.md): SWMM dropped the last row of a rain file.
 - [unread-rain](unread-rain.md): Rain that only SWMM reads was taken for no rain.
 - [utc-offset](utc-offset.md): Local time was labelled UTC.
+- [outage-in-a-record-of-depths](outage-in-a-record-of-depths.md): Missing rain counted as dry without a word.
 
 ## Bugs: Studies, harm and yardsticks
 
@@ -607,6 +702,14 @@ overtaken starts with a status line that names its successor.
 - [siting-plan-paths](siting-plan-paths.md): Siting wrote a plan that `compare` refused.
 - [batch-retry](batch-retry.md): `run_batch` could not repeat a killed job that kept its files.
 - [python-flows-before-step](python-flows-before-step.md): Reading flows before the first step crashed Python.
+- [mixed-inputs-and-damaged-segments](mixed-inputs-and-damaged-segments.md): Results of other inputs, or damaged ones, were used.
+- [replay-charges-lockout-to-control](replay-charges-lockout-to-control.md): `replay` charges control with the spill behind a gate that a crew has shut and locked out.
+- [replay-credits-override-to-mesh](replay-credits-override-to-mesh.md): "Control would have saved" includes the spill that an override caused.
+- [replay-ignores-tip-size](replay-ignores-tip-size.md): `replay` ignores the gauges' `tip_mm`, and understates what control would save.
+- [replay-reads-unapplied-scenario](replay-reads-unapplied-scenario.md): `replay` reads the scenario's files as they are now, and not as last applied.
+- [segment-weather](segment-weather.md): A segment derived its weather from itself.
+- [study-cuts-delayed-override](study-cuts-delayed-override.md): A study cuts the record within an override that an outage has delayed.
+- [study-state-at-cuts](study-state-at-cuts.md): A study lost slow state at its cuts.
 
 ## Bugs: Reports
 
@@ -614,6 +717,8 @@ overtaken starts with a status line that names its successor.
 - [report-mode-without-samples](report-mode-without-samples.md): Sites without samples showed as on the mesh.
 - [report-slow-clock](report-slow-clock.md): A slow clock on the report's machine moved every spill.
 - [report-unexplained-figures](report-unexplained-figures.md): Two figures of the report contradicted their page.
+- [ponds-on-pages](ponds-on-pages.md): "No street flooded" while 30 nodes ponded.
+- [return-page-statements](return-page-statements.md): False statements on the return's page and the dashboard.
 
 ## Bugs: Simulator and speed
 
@@ -626,6 +731,7 @@ overtaken starts with a status line that names its successor.
 - [news-age-after-power-loss](news-age-after-power-loss.md): The worst news age read as the age of the run.
 - [plant-result-layout](plant-result-layout.md): `plant.result` changed its layout within one format version.
 - [trace-truncated-epochs](trace-truncated-epochs.md): A cluster's trace kept 16 bits of an epoch.
+- [overloaded-cluster-verdict](overloaded-cluster-verdict.md): An overloaded cluster reports P2 as broken.
 
 ## Bugs: Audit
 
