@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "audit/test_evidence.h"
+#include "simulation/audit/refill_checker.h"
 #include "simulation/audit/rest_checker.h"
 
 namespace stormmesh::audit {
@@ -74,6 +75,28 @@ class PermitCheckerTest : public testing::Test {
                   .sites = {{}, {true, 25, 2, 1000}, {}, {}, {}}}};
   std::vector<RunoffRow> runoff;
 };
+
+// The gate's tank of 1,000 m2 rises by 2 cm a minute for 50 minutes, from 1 m.
+TEST_F(PermitCheckerTest, ALevelMustNotRiseBehindAGateInRainWithoutAPermit) {
+  const AuditedSite tank{.name = "gate", .actuators = {{}}, .full_depth_m = 3, .pool_volumes_l = {0, 3e6}};
+  const auto count_refills = [&](int64_t start_h, bool lacks_permit, uint8_t opening_percent) {
+    const std::array changes{PermitChange{0, lacks_permit}};
+    RefillChecker refill_checker(tank, {}, changes);
+    return count_violations([&](const auto& checker, auto& findings) {
+      for (int minute = 0; minute <= 50; ++minute) {
+        ReleaseRow row{.time_ms = start_h * kHourMs + minute * 60'000,
+                       .site = kGate,
+                       .depth_m = 1 + 0.02F * static_cast<float>(minute)};
+        row.gate_opening_percent = opening_percent;
+        refill_checker.check_release(checker, row, findings);
+      }
+    });
+  };
+  EXPECT_GT(count_refills(10, true, 20), 0);
+  EXPECT_EQ(count_refills(10, false, 20), 0);
+  EXPECT_EQ(count_refills(10, true, 100), 0);
+  EXPECT_EQ(count_refills(14, true, 20), 0) << "in dry weather the sites upstream may drain into it";
+}
 
 TEST_F(PermitCheckerTest, RainThatReachesASiteEndsItsRest) {
   EXPECT_TRUE(allows_rest(10.2));

@@ -13,6 +13,7 @@
 #include "fault_search/partition_mix.h"
 #include "fault_search/plc_program_mix.h"
 #include "fault_search/rain_gauge_mix.h"
+#include "fault_search/shared_pipe_town.h"
 #include "model/city/generator.h"
 #include "platform/support/random.h"
 
@@ -456,9 +457,11 @@ City load_fault_scenario(const CityTexts& texts) {
 CityTexts make_fault_scenario(uint64_t seed, FaultMix mix, const std::string& family) {
   Random random(derive_seed(seed, 0));
   CityTexts texts =
-      generate_city(
-          {.site_count = 10 + random.draw_index(50), .seed = seed, .storm_count = 1, .family = family})
-          .texts;
+      family == kSharedPipeFamily
+          ? generate_shared_pipe_town(seed)
+          : generate_city(
+                {.site_count = 10 + random.draw_index(50), .seed = seed, .storm_count = 1, .family = family})
+                .texts;
   const City city = load_fault_scenario(texts);
   if (mix == FaultMix::kEpochs) {
     texts.sites_csv = draw_shadow_modes(texts.sites_csv, city, random);

@@ -298,7 +298,8 @@ int main(int argc, char** argv) {
   CLI::App app("Searches small cities under random faults for a broken promise");
   app.add_option("--first-seed", options.first_seed);
   app.add_option("--count", options.seed_count, "The number of seeds");
-  app.add_option("--family", options.family, "The generator's family of cities")->capture_default_str();
+  app.add_option("--family", options.family, "The generator's family of cities, or shared-pipes")
+      ->capture_default_str();
   app.add_flag("--storage-trial", options.runs_storage_trial,
                "Control only the sites that pass commissioning's storage trial");
   app.add_flag("--showers", options.has_showers, "In place of the storm, so that the mesh rests and wakes");
