@@ -45,4 +45,7 @@ With safe depths, the reproducers' tanks have no depth from which a handover is 
 Part 7 sums the allocations through each shared pipe. Its capacity comes from the audit's own routes: the cut around everything that drains through the pipe, with each link at its rim. That is an upper bound in looped networks too.
 Part 4 ties true releases to those allocations. The runoff is not in this check; flooding shows it.
 
+No generated town showed the planted bug `ignore_bottlenecks` in 40 seeds, since their pipes are all larger than their plant. So the search has a family `shared-pipes`, of 2 to 5 tanks on a random tree of tight pipes.
+There the planted bug fails 14 of 20 seeds, and the fixed code none of 250, with unrestricted storage.
+
 **Tests.** `tests/evaluation/test_shared_pipes.py` (all five fail at c8044460), `RandomFaults.P4HoldsAtSharedPipes`, and `GrantCheckerTest.BranchesHoldNoMoreThanAPipeThatTheyShare`.
