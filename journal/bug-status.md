@@ -6,7 +6,7 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 
 | ids | state | test or entry |
 | --- | --- | --- |
-| CL4, CL7, CL11, CL12, CN16, TC8, TT1 | open | script |
+| CL7, CL11, CL12, CN16, TC8, TT1 | open | script |
 | CL6, CL8, CN12, TC4, TC9, TC13 | open | script |
 | CN21, LM2, LM6, LM9, OR2, OR4, OR6, TC10 | open | script |
 | LH2, LH11, LM3, LM5, TC14, TT11 | open | script |
@@ -109,3 +109,4 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | MT1 | fixed | [frozen-volumes-in-every-store](frozen-volumes-in-every-store.md) |
 | S7, R5 | fixed | [watch-service-restarts](watch-service-restarts.md) |
 | MT5 | fixed | [upgrade-order-for-overlapping-readings](upgrade-order-for-overlapping-readings.md) |
+| CL4 | fixed | [fifth-branch-of-rain](fifth-branch-of-rain.md) |

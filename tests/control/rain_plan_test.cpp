@@ -82,13 +82,15 @@ TEST(RainPlan, WithoutGaugesOrPermitsOnlyTheSitesThatPassTheDesignStormStore) {
   }
 }
 
-TEST(RainPlan, AGaugeAtEverySiteFitsTheZonesAndTheBranches) {
+TEST(RainPlan, AGaugeAtEverySiteHasAZoneAndReachesItsParent) {
   City city = make_city();
   move_rain_gauges(std::vector<bool>(city.sites.size(), true), city);
   const Commissioning commissioning = commission_city(city);
   for (const SiteConfig& config : commissioning.sites) {
     EXPECT_LT(config.rain.zone.value_or(kRainZoneCount), kRainZoneCount);
-    EXPECT_LE(std::ranges::count_if(config.neighbours, &NeighbourConfig::reports_rain), kMaxRainBranches);
+    for (const NeighbourConfig& neighbour : config.neighbours) {
+      EXPECT_EQ(neighbour.reports_rain, neighbour.is_child);
+    }
   }
 }
 

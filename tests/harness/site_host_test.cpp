@@ -137,7 +137,7 @@ TEST(SiteHost, TheLargestSiteFitsInControllerStorage) {
   const std::vector<ActuatorConfig> gates(kMaxActuators, {.limits = {.stroke = Duration(60'000)}});
   std::vector<NeighbourConfig> branches;
   for (SiteIndex site = 1; site <= kMaxNeighbours; ++site) {
-    branches.push_back({site, true, true, 1000, 1, site <= kMaxRainBranches});
+    branches.push_back({site, true, true, 1000, 1, true});
   }
   SiteConfig config{.site = 0,
                     .role = SiteRole::kInlet,

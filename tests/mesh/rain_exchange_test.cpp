@@ -49,6 +49,34 @@ TEST_F(RainExchangeTest, ARevocationTakesOnlyTheDelayOfItsHops) {
   EXPECT_LE(measure_delay_ms(kFarGate, kMaxRainLevel), kHopCount * 5'000 + 10'000);
 }
 
+TEST(RainExchange, EachOfManyBranchesIsHeardAtOnceAndForgottenInAMinute) {
+  constexpr size_t kBranchCount = 12;
+  std::vector<TestSite> sites(kBranchCount + 1, {.parent = 0, .role = SiteRole::kHolder, .share_mlps = 1000});
+  sites[0] = {};
+  TestTree tree(sites);
+  for (size_t gauge = 1; gauge <= kBranchCount; ++gauge) {
+    tree.add_rain_gauge(gauge, gauge, convert_to_rain_level(30));
+  }
+  TestNetwork network(tree, 1, {});
+  for (size_t gauge = 1; gauge <= kBranchCount; ++gauge) {
+    network.get_site(gauge).publication.rain_level = kRecentRain;
+  }
+  network.run_for(300'000);
+  for (size_t gauge = 1; gauge <= kBranchCount; ++gauge) {
+    const auto get_level = [&] {
+      return network.get_site(gauge % kBranchCount + 1).view.rain.get_level(gauge);
+    };
+    EXPECT_EQ(get_level(), kRecentRain) << "gauge " << gauge;
+    network.get_site(gauge).publication.rain_level = kMaxRainLevel;
+    network.run_for(20'000);
+    EXPECT_EQ(get_level(), kMaxRainLevel) << "gauge " << gauge;
+    network.get_site(gauge).publication.rain_level = kRecentRain;
+    network.run_for(110'000);
+    EXPECT_EQ(get_level(), kRecentRain) << "gauge " << gauge;
+  }
+  EXPECT_EQ(network.get_violation(), "");
+}
+
 TEST_F(RainExchangeTest, ARevocationCrossesTenLossyHopsInAMinuteAndAHalf) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     start_network(seed, {.loss = 0.3, .duplication = 0.1, .straggler_probability = 0.02});

@@ -4,7 +4,9 @@
 // P1: a site uses and passes on a neighbour's map only while that is under 60 s old.
 #pragma once
 
+#include <algorithm>
 #include <bit>
+#include <chrono>
 #include <span>
 
 #include "core/controller/arena.h"
@@ -25,7 +27,7 @@ class RainExchange {
     for (size_t index = 0; index < config.neighbours.size(); ++index) {
       branch_mask_ |= config.neighbours[index].reports_rain ? 1U << index : 0;
     }
-    branches_ = arena.create_array<Source>(std::popcount(branch_mask_)).data();
+    branches_ = arena.create_array<Source>(get_source_count()).data();
   }
 
   // These three return whether the level of a zone has risen so far that the branches must know at once.
@@ -36,8 +38,12 @@ class RainExchange {
   }
   bool accept_branch_map(Instant now, Instant built_at, uint8_t neighbour_index, const RainMap& map) {
     const uint32_t bit = 1U << neighbour_index;
-    return (branch_mask_ & bit) != 0 &&
-           accept_subtree_map(now, built_at, map, branches_[std::popcount(branch_mask_ & (bit - 1))]);
+    if ((branch_mask_ & bit) == 0) {
+      return false;
+    }
+    return std::popcount(branch_mask_) > kMaxSourceCount
+               ? merge_branch_map(now, built_at, map)
+               : accept_subtree_map(now, built_at, map, branches_[std::popcount(branch_mask_ & (bit - 1))]);
   }
   bool accept_parent_map(Instant built_at, const RainMap& map) { return accept_map(built_at, map, parent_); }
 
@@ -66,6 +72,11 @@ class RainExchange {
                                                        .first_repeat = ShortDuration(1'500),
                                                        .max_repeat = ShortDuration(10'000)};
 
+  // A site keeps each branch's last map. With more branches than this it keeps, for each period, the highest
+  // levels of all of them. A level then takes up to a minute to fall.
+  static constexpr int kMaxSourceCount = 4;
+  static constexpr Duration kMergingPeriod = kMaxDownstreamStateAge / kMaxSourceCount;
+
   struct Source {
     Instant built_at = kDistantPast;
     RainMap map;
@@ -90,16 +101,39 @@ class RainExchange {
 
   bool accept_subtree_map(Instant now, Instant built_at, const RainMap& map, Source& source) {
     const bool has_risen = accept_map(built_at, map, source);
+    schedule_subtree_map(now, map, has_risen);
+    return has_risen;
+  }
+
+  // A merged map is as old as the start of its period.
+  bool merge_branch_map(Instant now, Instant built_at, const RainMap& map) {
+    using Periods = std::chrono::duration<int64_t, std::ratio<kMergingPeriod.count(), 1000>>;
+    const auto start = std::chrono::floor<Periods>(built_at);
+    Source& source = branches_[static_cast<uint64_t>(start.time_since_epoch().count()) % kMaxSourceCount];
+    if (start < source.built_at) {
+      return false;
+    }
+    const bool has_risen = map.has_risen(make_subtree_map(now), urgent_level_);
+    if (start > source.built_at) {
+      source = {start, {}};
+    }
+    source.map.merge(map);
+    schedule_subtree_map(now, map, has_risen);
+    return has_risen;
+  }
+
+  void schedule_subtree_map(Instant now, const RainMap& map, bool has_risen) {
     if (has_parent_ && (has_risen || (get_due() == Instant::max() && !map.is_empty()))) {
       timer_.start_wave(now);
     }
-    return has_risen;
   }
+
+  size_t get_source_count() const { return std::min(std::popcount(branch_mask_), kMaxSourceCount); }
 
   RainMap make_subtree_map(Instant now) const {
     RainMap map;
     own_.merge_into(now, map);
-    for (const Source& branch : std::span(branches_, std::popcount(branch_mask_))) {
+    for (const Source& branch : std::span(branches_, get_source_count())) {
       branch.merge_into(now, map);
     }
     return map;
