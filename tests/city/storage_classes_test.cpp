@@ -16,7 +16,7 @@ using testing::HasSubstr;
 using testing::StartsWith;
 
 TEST(StorageClasses, TheSitesThatNeedAPermitAreThoseThatGaugesGain) {
-  City city = parse_city(generate_city({.site_count = 60}).texts);
+  City city = parse_city(generate_city({.site_count = 60, .family = "old-town"}).texts);
   const Commissioning gauged = commission_city(city);
   const auto count =
       std::ranges::count_if(gauged.sites, [](const SiteConfig& site) { return site.rain.needs_permit; });
@@ -53,7 +53,7 @@ TEST(StorageClasses, TheSitesThatNeedAPermitAreThoseThatGaugesGain) {
 }
 
 TEST(StorageClasses, EachSiteThatStoresIsListedWithItsDepth) {
-  const City city = parse_city(generate_city({.site_count = 60}).texts);
+  const City city = parse_city(generate_city({.site_count = 60, .family = "old-town"}).texts);
   const Commissioning commissioning = commission_city(city);
   const std::vector<std::string> lines = describe_permits(make_storage_plan(city, commissioning));
   ASSERT_EQ(lines.size(), std::ranges::count_if(commissioning.sites, &SiteConfig::takes_grants));
@@ -67,7 +67,7 @@ TEST(StorageClasses, EachSiteThatStoresIsListedWithItsDepth) {
 }
 
 TEST(StorageClasses, ASiteInModeLocalNeverStoresAndNoGaugeWouldChangeThat) {
-  City city = parse_city(generate_city({.site_count = 60}).texts);
+  City city = parse_city(generate_city({.site_count = 60, .family = "old-town"}).texts);
   for (Site& site : city.sites) {
     site.mode = SiteMode::kLocal;
   }
@@ -78,7 +78,7 @@ TEST(StorageClasses, ASiteInModeLocalNeverStoresAndNoGaugeWouldChangeThat) {
 }
 
 TEST(StorageClasses, ASecondGaugeIsAGainWhereOneCoversASite) {
-  City city = parse_city(generate_city({.site_count = 60}).texts);
+  City city = parse_city(generate_city({.site_count = 60, .family = "old-town"}).texts);
   std::vector<bool> has_gauge(city.sites.size());
   has_gauge[std::ranges::find_if(city.sites, [](const Site& site) { return site.rain_gauge != kNoIndex; }) -
             city.sites.begin()] = true;

@@ -2,7 +2,7 @@
 import csv
 import json
 import sqlite3
-import statistics
+from collections import Counter
 from contextlib import closing
 from pathlib import Path
 
@@ -65,11 +65,9 @@ def test_permits_keep_the_saving_of_unrestricted_storage_in_ordinary_rain() -> N
 def test_a_shower_with_a_heavy_spell_keeps_most_of_the_saving() -> None:
     write_town([6] * 18 + [22] + [6] * 3, *STORING_TOWN)
     passive_m3 = run_town(policy="passive")[0]
-    # One run keeps from 44 to 76%.
-    default_m3, all_m3 = ([passive_m3 - run_town(control, seed=seed)[0] for seed in range(90000, 90009)]
-                          for control in ("", ALL_STORAGE))
-    assert statistics.median(default_m3) > 0.7 * statistics.median(all_m3)
-    assert min(default_m3) > 0.35 * statistics.median(all_m3)
+    for seed in range(90000, 90009):
+        default_m3, all_m3 = (passive_m3 - run_town(control, seed=seed)[0] for control in ("", ALL_STORAGE))
+        assert default_m3 > 0.7 * all_m3, seed
 
 
 def test_a_coarse_bucket_keeps_the_saving_in_light_rain() -> None:
@@ -78,16 +76,18 @@ def test_a_coarse_bucket_keeps_the_saving_in_light_rain() -> None:
     assert passive_m3 - run_town("sensors.rain_tip_mm = 1.0\n")[0] > 0.9 * (passive_m3 - run_town()[0])
 
 
-def test_permits_keep_a_cloudburst_on_full_storage_off_the_streets() -> None:
-    write_town(CLOUDBURST_MM_PER_H)
+@pytest.mark.parametrize("town", [("standard", 90000), ("old-town", 90003)])
+def test_permits_keep_a_cloudburst_on_full_storage_off_the_streets(town: tuple[str, int]) -> None:
+    write_town(CLOUDBURST_MM_PER_H, *town)
     unrestricted_m3 = measure_added_flooding_m3(ALL_STORAGE)
     assert unrestricted_m3 > 50
     assert measure_added_flooding_m3() < unrestricted_m3 / 5
 
 
 @pytest.mark.parametrize("kind", ["rain_gauge_dead", "rain_gauge_blocked"])
-def test_without_a_working_gauge_no_site_that_needs_a_permit_stores(kind: str) -> None:
-    write_town(CLOUDBURST_MM_PER_H)
+@pytest.mark.parametrize("town", [("standard", 90000), ("old-town", 90003)])
+def test_without_a_working_gauge_no_site_that_needs_a_permit_stores(town: tuple[str, int], kind: str) -> None:
+    write_town(CLOUDBURST_MM_PER_H, *town)
     added_m3 = measure_added_flooding_m3(fault=make_gauge_fault(kind, 1))
     assert added_m3 <= measure_added_flooding_m3(NO_PERMITS) + 1
 
@@ -103,8 +103,9 @@ def make_outage(kind: str, start_s: int, duration_s: int) -> str:
     return f'\n[[fault]]\nkind = "{kind}"\nstart_s = {start_s}\nduration_s = {duration_s}\nfraction = 1.0\n'
 
 
-def test_a_revocation_outlasts_a_reboot() -> None:
-    write_town([6] * 6 + [70] + [4] * 3 + [110] * 3)
+@pytest.mark.parametrize("town", [("standard", 90000), ("old-town", 90003)])
+def test_a_revocation_outlasts_a_reboot(town: tuple[str, int]) -> None:
+    write_town([6] * 6 + [70] + [4] * 3 + [110] * 3, *town)
     assert measure_added_flooding_m3(fault=make_outage("crash", 2300, 5)) < measure_added_flooding_m3() + 2
 
 
@@ -116,13 +117,18 @@ def test_a_power_dip_after_the_last_tip_does_not_pass_for_dry_weather() -> None:
 
 
 def test_steady_rain_revokes_no_permit() -> None:
+    """Tips of 0.2 mm reach a revoking rain of 15 mm/h in steady rain of 8."""
     write_town([5] + [10] * 80, "flat", 600050)
     run_town()
+    early_sites = {site["site"] for site in json.loads(Path("run/storage.json").read_text())["sites"]
+                   if site["revoking_mm_per_h"] == 15}
     with closing(sqlite3.connect("run/historian.sqlite")) as store:
-        reasons = dict(store.execute(
-            "SELECT reason, count(*) FROM records WHERE kind = 'command' GROUP BY reason"))
+        records = store.execute(
+            "SELECT site, reason FROM records WHERE kind IN ('command', 'permit')").fetchall()
+    reasons = Counter(reason for site, reason in records if site not in early_sites)
     assert reasons["mesh"] > 100
     assert "hardware" not in reasons
+    assert all(reason != "revoked_by_runoff" for _, reason in records)
 
 
 def test_a_gate_in_a_steep_sewer_closes_when_its_allocation_ends() -> None:

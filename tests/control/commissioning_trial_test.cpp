@@ -406,12 +406,13 @@ TEST(StorageTrial, KeepsThatTankForALighterDesignStorm) {
   EXPECT_THAT(commission_city(parse_city(texts)).notes, IsEmpty());
 }
 
-TEST(StorageTrial, LeavesAWellToTheModelAndKeepsTheTankBelowIt) {
-  const City city = parse_city(
-      make_texts_without_permits({kAddStation, kAddStationSite, {"S1 G Upper 10", "S1 G Well 6"}}));
-  EXPECT_THAT(
-      commission_city(city).notes,
-      ElementsAre(HasSubstr("'Pump' is left to the model: stored water would add flooding at 'Well'")));
+TEST(StorageTrial, LeavesAWellToTheModelAndPassesTheTankBelowIt) {
+  const Commissioning commissioning = commission_city(parse_city(
+      make_texts_without_permits({kAddStation, kAddStationSite, {"S1 G Upper 10", "S1 G Well 6"}})));
+  EXPECT_THAT(commissioning.notes,
+              ElementsAre(HasSubstr("'Pump' is left to the model: stored water would add flooding at 'Well'"),
+                          HasSubstr("'Gate' is left to the model: it has no safe depth")));
+  EXPECT_EQ(commissioning.harmed_nodes[kTank], kNoIndex);
 }
 
 // Adds an off-line tank that fills over a weir in Tank, and whose pump discharges below Gate.

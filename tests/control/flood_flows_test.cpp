@@ -105,7 +105,10 @@ Pipe CIRCULAR 0.2 0 0 0
 }
 
 TEST(FloodFlows, AreZeroWithoutRunoffAndForATankThatDrainsTooSlowly) {
-  EXPECT_EQ(compute_flood_flow_m3s({.tank_catchment_ha = 0, .manhole_catchment_ha = 10}), 0);
+  EXPECT_EQ(
+      compute_flood_flow_m3s(
+          {.tank_catchment_ha = 0, .manhole_catchment_ha = 10, .extra_sections = "[DWF]\nTank FLOW 0.08\n"}),
+      0);
   EXPECT_EQ(compute_flood_flow_m3s({.tank_area_m2 = 1000}), 0);
 }
 

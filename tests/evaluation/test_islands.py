@@ -3,20 +3,24 @@ from pathlib import Path
 
 import pytest
 
-from test_regression_storms import DEFAULTS, POWER_LOSS, find_failed_checks
+from test_regression_storms import DEFAULTS, KNOWN_HARM, POWER_LOSS, find_failed_checks, report_known_harm
 
 # Each `start_s` counts from the peak of the rain.
 AFTER_THE_STORM_S = 7 * 3600
+DEAD_INLET = {"kind": "crash", "sites": ["INLET"], "start_s": -9540, "duration_s": 21 * 3600}
 
 
 # A root that comes to rest while its branches drain adds 900 m3. What remains comes and goes with the radio.
-@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="README.md, Known issues")
+@KNOWN_HARM
 def test_known_harm_of_an_island_with_a_small_root(tmp_path: Path) -> None:
-    crash = {"kind": "crash", "sites": ["INLET"], "start_s": -9540, "duration_s": 21 * 3600}
-    values = find_failed_checks(tmp_path, "interceptor-gates/60/5322/heavy", crash, control=DEFAULTS)
-    assert values.keys() <= {"dry-overflow"} and values.get("dry-overflow", 0) <= 150, values
-    if values:
-        pytest.fail(str(values))
+    """The storage is unrestricted, since its safe depths leave this city almost none."""
+    report_known_harm([find_failed_checks(tmp_path, "interceptor-gates/60/5322/heavy", DEAD_INLET,
+                                          seed_offset=offset) for offset in range(6)],
+                      {"dry-overflow": 150, "flooding": 3})
+
+
+def test_an_island_with_a_small_root_does_no_harm_at_its_safe_depths(tmp_path: Path) -> None:
+    assert find_failed_checks(tmp_path, "interceptor-gates/60/5322/heavy", DEAD_INLET, control=DEFAULTS) == {}
 
 
 @pytest.mark.parametrize("duration_s", [45, 300])

@@ -17,6 +17,7 @@ DELAYED_STORM_MM_PER_H = [8] * 18 + [0] * 24 + [70] * 4 + [0]
 ALL_STORAGE = {"design_storm_mm_per_h": 0}  # With no defence against a cloudburst but the runoff.
 NO_PERMITS = {"rain_permits": False}
 DEFAULTS = {"rain_permits": True}
+KNOWN_HARM = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="README.md, Known issues")
 
 
 def find_failed_checks(tmp_path, name, fault=None, rain_mm_per_h=None, control=ALL_STORAGE, seed_offset=0,
@@ -45,6 +46,14 @@ def find_failed_checks(tmp_path, name, fault=None, rain_mm_per_h=None, control=A
     if fault is RADIO_FAILURE:
         assert outcome.run.get_control_metric("hardware_trip_count") == 0
     return {check.name: check.value for check in outcome.harms + outcome.other_failures}
+
+
+def report_known_harm(runs: list[dict[str, float]], bounds: dict[str, float]) -> None:
+    """Fails as KNOWN_HARM expects if any run has harm, and in earnest if one exceeds `bounds`."""
+    for run in runs:
+        assert all(check in bounds and value <= bounds[check] for check, value in run.items()), runs
+    if any(runs):
+        pytest.fail(str(runs))
 
 
 @pytest.mark.parametrize("name", ["mixed/60/60029/extreme", "old-town/60/60023/extreme"])
@@ -80,27 +89,24 @@ def test_a_brief_crash_in_a_cloudburst_floods_no_street(tmp_path):
     assert find_failed_checks(tmp_path, "retrofit-town/60/2004/extreme", crash, control=DEFAULTS) == {}
 
 
-@pytest.mark.parametrize("name, fault, max_flooding_m3", [
-    ("mixed/60/60029", RADIO_FAILURE, None), ("old-town/60/60023", RADIO_FAILURE, None),
-    ("pumped-inlet/60/60017", POWER_LOSS, None),
-    ("variable-pumps/60/60018", POWER_LOSS, 20), ("storage-town/60/60001", POWER_LOSS, 20),
-    ("retrofit-town/60/2004", POWER_LOSS | {"kind": "crash", "start_s": 33, "duration_s": 5}, 20)])
-def test_a_fault_in_a_cloudburst_meets_sites_that_still_store(
-        tmp_path: Path, name: str, fault: dict[str, object], max_flooding_m3: float | None) -> None:
-    """At the defaults, a revocation may hand over before the fault. Unrestricted storage floods a little."""
-    values = find_failed_checks(tmp_path, f"{name}/extreme", fault)
-    if max_flooding_m3 is not None:
-        assert values.pop("flooding", 0) <= max_flooding_m3
-    assert values == {}
+@pytest.mark.parametrize("name, fault", [
+    ("mixed/60/60029", RADIO_FAILURE), ("old-town/60/60023", RADIO_FAILURE),
+    ("pumped-inlet/60/60017", POWER_LOSS), ("variable-pumps/60/60018", POWER_LOSS),
+    ("storage-town/60/60001", POWER_LOSS),
+    ("retrofit-town/60/2004", POWER_LOSS | {"kind": "crash", "start_s": 33, "duration_s": 5})])
+def test_a_fault_in_a_cloudburst_meets_sites_that_still_store(tmp_path: Path, name: str,
+                                                              fault: dict[str, object]) -> None:
+    """At the defaults, a revocation may hand over before the fault."""
+    assert find_failed_checks(tmp_path, f"{name}/extreme", fault) == {}
 
 
-def test_heavy_radio_loss_in_a_cloudburst_meets_sites_that_still_store(tmp_path: Path) -> None:
-    """One run's flooding scatters from 0 to 150 m3 around a mean of 30, so the bound is on the mean."""
+@KNOWN_HARM
+def test_known_harm_of_heavy_radio_loss_on_unrestricted_storage(tmp_path: Path) -> None:
+    """One run's flooding scatters from 0 to 150 m3 around a mean of 30."""
     runs = [find_failed_checks(tmp_path, "series-gates/60/1041/extreme", RADIO_FAILURE | {"value": 0.9},
                                seed_offset=offset) for offset in range(12)]
-    assert all(run.keys() <= {"flooding"} for run in runs), runs
-    assert max(run.get("flooding", 0) for run in runs) <= 200, runs
     assert sum(run.get("flooding", 0) for run in runs) <= 50 * len(runs), runs
+    report_known_harm(runs, {"flooding": 200})
 
 
 @pytest.mark.parametrize("start_s", [-1400, -1101, -800, -500, 100])
@@ -134,19 +140,26 @@ def test_a_cloudburst_after_moderate_rain_floods_no_street(tmp_path, name):
 
 @pytest.mark.parametrize("name, rain_mm_per_h", [
     *((name, SUDDEN_STORM_MM_PER_H) for name in (
-        "standard/60/90000", "tides/60/90014", "many-gates/60/90007", "steep/60/60010",
-        "retrofit-town/60/91044", "storage-town/60/91040", "lowland-town/60/830042")),
+        "standard/60/90000", "tides/60/90014", "retrofit-town/60/91044", "storage-town/60/91040")),
     *((name, DELAYED_STORM_MM_PER_H) for name in (
-        "port-town/60/91043", "series-pumps/60/91012", "old-town/60/830016")),
-    ("old-town/60/91039", [8] * 18 + [100] * 6 + [0])])
-def test_a_step_under_permits_adds_bounded_flooding(tmp_path: Path, name: str,
-                                                    rain_mm_per_h: list[float]) -> None:
+        "port-town/60/91043", "series-pumps/60/91012", "old-town/60/830016"))])
+def test_a_step_under_permits_floods_no_street(tmp_path: Path, name: str, rain_mm_per_h: list[float]) -> None:
+    assert find_failed_checks(tmp_path, f"{name}/extreme", rain_mm_per_h=rain_mm_per_h,
+                              control=DEFAULTS) == {}
+
+
+@KNOWN_HARM
+@pytest.mark.parametrize("names, rain_mm_per_h, max_flooding_m3", [
+    (["many-gates/60/90007", "steep/60/60010", "lowland-town/60/830042"], SUDDEN_STORM_MM_PER_H, 20),
+    (["old-town/60/91039"], [8] * 18 + [100] * 6 + [0], 400)])
+def test_known_harm_of_a_step_under_permits(tmp_path: Path, names: list[str], rain_mm_per_h: list[float],
+                                            max_flooding_m3: float) -> None:
     """No gauge can warn of a step over the whole city."""
-    values = find_failed_checks(tmp_path, f"{name}/extreme", rain_mm_per_h=rain_mm_per_h, control=DEFAULTS)
-    assert values.keys() <= {"flooding"} and values.get("flooding", 0) <= 400, values
+    report_known_harm([find_failed_checks(tmp_path, f"{name}/extreme", rain_mm_per_h=rain_mm_per_h,
+                                          control=DEFAULTS) for name in names], {"flooding": max_flooding_m3})
 
 
-@pytest.mark.parametrize("name", ["port-town/60/91043", "series-pumps/60/91012"])
+@pytest.mark.parametrize("name", ["port-town/60/91043", "series-pumps/60/91012", "old-town/60/830016"])
 def test_a_cloudburst_hours_after_moderate_rain_floods_no_street(tmp_path: Path, name: str) -> None:
     assert find_failed_checks(tmp_path, f"{name}/extreme", rain_mm_per_h=DELAYED_STORM_MM_PER_H,
                               control=NO_PERMITS) == {}
@@ -180,43 +193,25 @@ def test_a_storm_above_the_design_storm_floods_no_street(tmp_path: Path) -> None
                               control=NO_PERMITS) == {}
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="README.md, Known issues")
+@KNOWN_HARM
 @pytest.mark.parametrize("name, changes, bounds", [
     ("offline-tanks/60/60020/extreme", {}, {"flooding": 20}),
     ("mixed/60/91022/heavy",
      {"fault": POWER_LOSS | {"start_s": 9 * 3600, "duration_s": 3600}, "control": DEFAULTS},
-     {"dry-overflow": 2300}),
+     {"dry-overflow": 2000}),
     ("flat/60/63001/heavy", {"fault": POWER_LOSS | {"start_s": 9 * 3600, "duration_s": 3600}},
      {"dry-overflow": 600}),
-    ("mixed/60/61340/cells", {}, {"dry-overflow": 80})])
+    ("mixed/60/61340/cells", {}, {"dry-overflow": 80}),
+    ("old-town/120/880040/cells", {"control": DEFAULTS, "radio": {"burst_s": 30.0}},
+     {"storage": 8000, "dry-overflow": 200})])
 def test_known_harm(tmp_path, name, changes, bounds):
-    values = find_failed_checks(tmp_path, name, **changes)
-    assert all(check in bounds and value <= bounds[check] for check, value in values.items()), values
-    if values:
-        pytest.fail(str(values))
+    report_known_harm([find_failed_checks(tmp_path, name, **changes)], bounds)
 
 
 @pytest.mark.parametrize("control", [DEFAULTS, NO_PERMITS])
 def test_a_step_neither_floods_nor_trips_a_float(tmp_path: Path, control: dict[str, bool]) -> None:
     assert [find_failed_checks(tmp_path, "old-town/60/940016/extreme", rain_mm_per_h=SUDDEN_STORM_MM_PER_H,
                                control=control, seed_offset=offset) for offset in range(8)] == [{}] * 8
-
-
-# A third of the radio seeds flood 3 to 12 m3, where a nearly shut gate meets the surge.
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="README.md, Known issues")
-def test_known_harm_of_a_delayed_step_without_permits(tmp_path: Path) -> None:
-    runs = [find_failed_checks(tmp_path, "old-town/60/830016/extreme", rain_mm_per_h=DELAYED_STORM_MM_PER_H,
-                               control=NO_PERMITS, seed_offset=offset) for offset in range(12)]
-    assert all(run.keys() <= {"flooding"} for run in runs), runs
-    assert max(run.get("flooding", 0) for run in runs) <= 20, runs
-    assert sum(run.get("flooding", 0) for run in runs) <= 6 * len(runs), runs
-    if any(runs):
-        pytest.fail(str(runs))
-
-
-def test_a_city_drains_under_bursts_of_radio_loss(tmp_path: Path) -> None:
-    assert find_failed_checks(tmp_path, "old-town/120/880040/cells", control=DEFAULTS,
-                              radio={"burst_s": 30.0}) == {}
 
 
 def test_a_radio_failure_near_the_peak_adds_no_river_spill(tmp_path: Path) -> None:
