@@ -44,6 +44,14 @@ def list_latch_commands(launcher):
     return [row[0] for row in launcher.query("SELECT reason FROM records WHERE kind = 'latch'")]
 
 
+def list_applied_latch_commands(launcher):
+    """A command that misses its deadline is logged as not applied, and is then repeated."""
+    return [row[0] for row in launcher.query(
+        "SELECT latch.reason FROM records AS latch JOIN records AS outcome USING (site, epoch) "
+        "WHERE latch.kind = 'latch' AND outcome.kind = 'outcome' AND outcome.reason = 'applied' "
+        "AND outcome.command_sequence = latch.sequence ORDER BY epoch, latch.sequence")]
+
+
 def test_each_crew_releases_only_its_own_lockout(page, city_copy):
     _, pump, _ = find_pump_station(city_copy)
     with start_control_room(city_copy, "--speed", 60) as (launcher, watcher):
@@ -60,7 +68,8 @@ def test_each_crew_releases_only_its_own_lockout(page, city_copy):
             assert confirm_dialog(second_page, "divers", watcher.key) == ""
         page.wait_until(lambda: "divers" not in page.read_text("#active-orders"))
         assert "lockout by fitters in force" in page.read_text("#active-orders")
-        assert wait_until(lambda: list_latch_commands(launcher)[2:]) == ["lockout"]
+        assert wait_until(lambda: list_applied_latch_commands(launcher)[2:]) == ["lockout"]
+        assert set(list_latch_commands(launcher)) == {"lockout"}
 
         review_release(page, "remove", "fitters")
         assert "everyone of fitters is clear" in page.read_text("dialog")

@@ -174,6 +174,24 @@ TEST_F(OrderOutcomeTest, ACrashAsAnOverrideIsStoredHidesNeitherItNorARestartOfTh
   EXPECT_EQ(list_order_events(), (Events{{1, kApplied}, {1, kEndedByPlcRestart}}));
 }
 
+TEST_F(OrderOutcomeTest, AFirstOverrideSurvivesAPauseOfItsController) {
+  plc->pumps[0].ignores_commands = true;
+  send_order(make_override(1));
+  ASSERT_TRUE(run_until(60s, [&] { return !list_records(RecordKind::kOrder).empty(); }));
+  plc->advance_time(30s);
+  plc->pumps[0].ignores_commands = false;
+  run_for(120s);
+  EXPECT_EQ(list_order_events(), (Events{{1, kApplied}}));
+}
+
+TEST_F(OrderOutcomeTest, AFirstOverrideIsNotRepeatedAtAPlcThatWasReplacedInAPauseOfItsController) {
+  send_order(make_override(1));
+  ASSERT_TRUE(run_until(60s, [&] { return read_held_orders().contains(1); }));
+  plc->advance_time(30s);
+  plc->pumps[0] = {};
+  EXPECT_FALSE(run_until(120s, [&] { return read_held_orders().contains(1); }));
+}
+
 TEST_F(OrderOutcomeTest, AnOverrideLastsItsDurationAcrossBootsAndStepsOfTheControllersClock) {
   const uint32_t expected_clock_ms = plc->read_clock_ms() + 900'000;
   execute_order(make_override(1));

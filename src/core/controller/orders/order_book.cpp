@@ -134,7 +134,9 @@ bool OrderBook::check_registers(const Sample& sample) {
   for (size_t index = 0; index < sample.actuators.size(); ++index) {
     Actuator& actuator = actuators_[index];
     const ActuatorReading& reading = sample.actuators[index];
-    if (follows_long_gap && actuator.stage == Stage::kLogged &&
+    // A PLC that retains a command key of this boot has retained its order version too, and so is not new.
+    const bool is_plc_known = reading.has_control_block && reading.last_key.epoch == epoch_;
+    if (follows_long_gap && !is_plc_known && actuator.stage == Stage::kLogged &&
         actuator.received.order.action == OrderAction::kOverride) {
       actuator.reporter.record_unseen_override();
     }

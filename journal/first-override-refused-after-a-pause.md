@@ -1,0 +1,23 @@
+# A pause of its controller made a site refuse an actuator's first override as locked out
+
+**Found by** the tests of several historians and of the dashboard's orders, on overloaded cores. The bug is in c8044460 too.
+
+**How it showed.** A site logged an override, and 30 s later `refused_locked`, with no lockout or latch. If the setting had been applied, it logged `ended_unknown`.
+The dashboard's tests waited in vain for the override of a pump. Pauses of 20 s in the cluster's controllers repeated both outcomes.
+
+**Cause.** A PLC that has had no order has version 0, like a new one. After a gap of over 15 s with an override due, the order book took version 0 for a replaced PLC,
+so that the override [would not run twice](final-states-from-the-site.md#three-more-from-new-seeds). A pause of the controller, or an outage of the link, was enough.
+
+**Fix.** The PLC retains the key of its last command, which is 0 in a new one. A key of the present boot proves that the PLC is the same, so its version 0 proves that it has not executed the override.
+
+| option or guess | why not |
+| --- | --- |
+| The guard's new pump rules, or a pump that is left to the model | Wrong guesses. The dashboard's tests override only pumps, and lock out gates. |
+| A longer limit than 15 s | It moves the refusal to longer pauses, and misses faster replacements. |
+| Compare the PLC's clock and boot counter | A clock may run on in a new PLC, and the driver restores the counter even if the sample then fails. |
+
+**Tests.** `OrderOutcomeTest.AFirstOverrideSurvivesAPauseOfItsController`, and `.AFirstOverrideIsNotRepeatedAtAPlcThatWasReplacedInAPauseOfItsController` for the case that must stay.
+
+**Cost.** None.
+
+**What is left.** A first override is still refused if its actuator has had no command in this boot before the gap, or if the controller restarts between logging its command and sending it. The operator must send it again.
