@@ -16,6 +16,9 @@ A steady high reading is an offset or a steady flow, and no sensor of the site t
 An offset is confirmed once shadow mode has seen it fall by less than 3 cm in 30 minutes, which also covers a pilot that starts while a tank drains. The entry on the disk has version 2; one of version 1 counts as confirmed if it records a shadow boot.
 A site with an unconfirmed offset over 5 cm prolongs its rest until a rain map shows rain, or its level has risen as far as would wake the mesh. The audit accepts that under its existing rule for rests.
 
+**Two regressions, found by a tester of this fix.** A site that prolonged its rest read its rain gauge twice for one sample, and so published no level: the others lost their permits, and a town spilled 591 m3 for 0.
+And a restart in shadow mode discarded a confirmation; it now keeps one if it finds the same offsets. `test_a_rain_gauge_at_a_site_that_boots_on_stored_water_is_heard` and the test of the calibration show them.
+
 **Cost.** A site that first boots on stored water lets that water go, and without a rain map it joins the next storm only once its level has risen 0.2 m.
 A gauge that is truly over 5 cm high, and was never in shadow mode, is now used as it reads in a storm.
 Steady rain that lasts through the whole shadow period can still be confirmed as an offset, until the level first falls.

@@ -17,3 +17,12 @@ def test_a_first_boot_on_stored_water_keeps_p4(tmp_path: Path, tank_area_m2: flo
     run = Run(sewer.write_scenario(tmp_path, [(0, {}), (60, {"*": 12})], 5, control))
     assert "mesh" in {row["reason"] for row in run.read_trace("releases")}
     assert run.violations == []
+
+
+def test_a_rain_gauge_at_a_site_that_boots_on_stored_water_is_heard(tmp_path: Path) -> None:
+    sewer = Sewer()
+    sewer.add_gated_tank("T0", "Inlet", 4000, 2, has_gauge=True, initial_depth_m=0.3)
+    sewer.add_gated_tank("T1", "Inlet", 500, 14)
+    run = Run(sewer.write_scenario(tmp_path, [(0, {}), (10, {"*": 4})], 2))
+    assert run.find_last_reason("T1", "permit", 3600) == "held"
+    assert run.violations == []

@@ -40,7 +40,8 @@ def test_a_site_stores_no_more_behind_a_blocked_gauge(tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize("chamber_area_m2", [60, 600])
-def test_a_site_that_only_shuts_a_river_gate_is_tried_and_revoked(tmp_path: Path, chamber_area_m2: float) -> None:
+def test_a_site_that_only_shuts_a_river_gate_is_tried_and_revoked(tmp_path: Path,
+                                                                  chamber_area_m2: float) -> None:
     sewer = Sewer()
     sewer.add_catchment("Inlet", 5)
     sewer.add_tank("T", 13.5, 3, chamber_area_m2)

@@ -100,7 +100,9 @@ TEST_F(CalibrationTest, OnlyASteadyLevelInShadowModeConfirmsAnOffset) {
   EXPECT_TRUE(calibration->has_large_unconfirmed_offset());
   boot_site(SiteMode::kShadow, 4);
   hold_for_an_hour(0.25F, 0.01F);
-  boot_site(SiteMode::kMesh, 5);
+  boot_site(SiteMode::kShadow, 5);
+  hold_level(0.25F);
+  boot_site(SiteMode::kMesh, 6);
   EXPECT_TRUE(calibration->are_offsets_confirmed());
   EXPECT_LT(hold_level(0.25F), 0.06);
 }

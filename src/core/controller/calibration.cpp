@@ -33,6 +33,10 @@ constexpr float kStoredResolutionM = 0.01F;
 constexpr float kMaxSteadyFallM = 0.03F;
 constexpr Duration kSteadyTime = std::chrono::minutes(30);
 
+float sum_offsets_m(std::span<const float> offsets_m) {
+  return std::accumulate(offsets_m.begin(), offsets_m.end(), 0.0F);
+}
+
 }  // namespace
 
 Calibration::Calibration(const SiteConfig& config, Disk& disk, uint32_t epoch)
@@ -65,8 +69,13 @@ void Calibration::read_state() {
 }
 
 void Calibration::confirm_offsets(int64_t time_ms) {
-  const float sum_m = std::accumulate(state_.offsets_m.begin(), state_.offsets_m.end(), 0.0F);
-  if (sum_m < steady_sum_m_ - kMaxSteadyFallM) {
+  const float sum_m = sum_offsets_m(state_.offsets_m);
+  if (std::isinf(steady_sum_m_) && stored_state_.is_confirmed != 0 &&
+      sum_m <= sum_offsets_m(stored_state_.offsets_m) + kMaxSteadyFallM) {
+    // This boot has found the offsets that the last one had confirmed.
+    steady_sum_m_ = sum_m;
+    steady_since_ms_ = time_ms - kSteadyTime.count();
+  } else if (sum_m < steady_sum_m_ - kMaxSteadyFallM) {
     steady_sum_m_ = sum_m;
     steady_since_ms_ = time_ms;
   }
