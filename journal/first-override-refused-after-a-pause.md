@@ -8,12 +8,13 @@ The dashboard's tests waited in vain for the override of a pump. Pauses of 20 s 
 **Cause.** A PLC that has had no order has version 0, like a new one. After a gap of over 15 s with an override due, the order book took version 0 for a replaced PLC,
 so that the override [would not run twice](final-states-from-the-site.md#three-more-from-new-seeds). A pause of the controller, or an outage of the link, was enough.
 
-**Fix.** The PLC retains the key of its last command, which is 0 in a new one. A key of the present boot proves that the PLC is the same, so its version 0 proves that it has not executed the override.
+**Fix.** The PLC retains the key of its last command, which is 0 in a new one. If that key names a setting of the present boot in the log, the PLC is the same and has executed no order since, so the override stays due.
 
 | option or guess | why not |
 | --- | --- |
 | The guard's new pump rules, or a pump that is left to the model | Wrong guesses. The dashboard's tests override only pumps, and lock out gates. |
 | A longer limit than 15 s | It moves the refusal to longer pauses, and misses faster replacements. |
+| Accept any key of the present boot | `FaultSearch.OrderModelRegression91000597` ran an override twice: its PLC loses the orders and keeps the key, which then names the override's command. |
 | Compare the PLC's clock and boot counter | A clock may run on in a new PLC, and the driver restores the counter even if the sample then fails. |
 
 **Tests.** `OrderOutcomeTest.AFirstOverrideSurvivesAPauseOfItsController`, and `.AFirstOverrideIsNotRepeatedAtAPlcThatWasReplacedInAPauseOfItsController` for the case that must stay.

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "core/controller/disk_reads.h"
+#include "core/controller/event_log/last_command.h"
 #include "core/protocol/planted_bug.h"
 
 namespace stormmesh {
@@ -43,6 +44,11 @@ bool has_override_acted(const Sample& sample, const ReceivedOrder& received) {
   const ActuatorReading& reading = sample.actuators[order.actuator_index];
   return reading.is_driven && reading.target == order.setting &&
          reading.last_change_ms >= received.expires_at_ms - order.duration_ms;
+}
+
+// Whether the PLC's last command is a setting of the boot `epoch`. Then it has executed no order since.
+bool is_last_command_setting(const EventLog& log, const ActuatorReading& reading, uint32_t epoch) {
+  return reading.has_control_block && reading.last_key.epoch == epoch && find_last_command(log, reading);
 }
 
 }  // namespace
@@ -124,7 +130,7 @@ void OrderBook::store_lockouts(const EventLog& log) {
   lockout_store_.write_copy(copy);
 }
 
-bool OrderBook::check_registers(const Sample& sample) {
+bool OrderBook::check_registers(const Sample& sample, const EventLog& log) {
   if (unrecalled_mask_ != 0 && sample.actuators.front().has_control_block) [[unlikely]] {
     recall_lockouts(sample);
   }
@@ -134,10 +140,9 @@ bool OrderBook::check_registers(const Sample& sample) {
   for (size_t index = 0; index < sample.actuators.size(); ++index) {
     Actuator& actuator = actuators_[index];
     const ActuatorReading& reading = sample.actuators[index];
-    // A PLC that retains a command key of this boot has retained its order version too, and so is not new.
-    const bool is_plc_known = reading.has_control_block && reading.last_key.epoch == epoch_;
-    if (follows_long_gap && !is_plc_known && actuator.stage == Stage::kLogged &&
-        actuator.received.order.action == OrderAction::kOverride) {
+    if (follows_long_gap && actuator.stage == Stage::kLogged &&
+        actuator.received.order.action == OrderAction::kOverride &&
+        !is_last_command_setting(log, reading, epoch_)) {
       actuator.reporter.record_unseen_override();
     }
     actuator.reporter.observe_local_latch(reading, sample.time_ms);

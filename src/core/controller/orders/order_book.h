@@ -41,7 +41,7 @@ class OrderBook {
 
   // Returns whether log_orders must see `sample`, because its registers differ from the last report. A lost
   // lockout is due at once.
-  bool check_registers(const Sample& sample);
+  bool check_registers(const Sample& sample, const EventLog& log);
   // Whether log_orders must see the next sample.
   bool has_work() const;
   // Whether check_registers would change nothing for registers that have never had an order or a latch.
