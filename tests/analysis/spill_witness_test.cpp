@@ -44,6 +44,24 @@ TEST_F(SpillWitness, ASpillLastsBesideAMeterWithoutNumbersUntilTheLevelFalls) {
   EXPECT_FALSE(has_spill_alarm(2500) || get_doubts(2500).has_unresolved_spill);
 }
 
+TEST(SpillSummary, RowsThatCountAsOneDischargeKeepTheWeatherOfEach) {
+  const auto count_by_weather = [](std::optional<bool> is_first_dry, std::optional<bool> is_second_dry) {
+    OutfallSpills outfall;
+    outfall.spills = {{.start_ms = 0, .end_ms = 300'000, .is_dry_weather = is_first_dry},
+                      {.start_ms = 90'300'000, .end_ms = 90'600'000, .is_dry_weather = is_second_dry},
+                      {.start_ms = 99'000'000, .end_ms = 99'300'000, .is_dry_weather = false}};
+    outfall.unknown_intervals = {{300'000, 90'300'000}};
+    const SpillSummary summary = summarise_spills(outfall);
+    EXPECT_EQ(summary.spill_count, 2);
+    return std::pair(summary.dry_weather_count, summary.unknown_weather_count);
+  };
+  EXPECT_EQ(count_by_weather(false, true), std::pair(1, 0));
+  EXPECT_EQ(count_by_weather(false, std::nullopt), std::pair(0, 1));
+  EXPECT_EQ(count_by_weather(std::nullopt, true), std::pair(1, 0));
+  EXPECT_EQ(count_by_weather(true, true), std::pair(1, 0));
+  EXPECT_EQ(count_by_weather(false, false), std::pair(0, 0));
+}
+
 TEST(SpillTotals, AreNotCurrentUntilTheReadingAfterAnOutageHasArrived) {
   const auto is_current = [](const SiteStatus& status) {
     const std::vector<std::vector<MeterLedger>> ledgers{{{.state = {.time_ms = 600'000, .epoch = 1}}}};

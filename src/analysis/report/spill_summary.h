@@ -38,18 +38,28 @@ inline SpillSummary summarise_spills(const OutfallSpills& outfall) {
     summary.suspect_ml += interval.suspect_ml;
     summary.is_provisional |= interval.end_ms >= outfall.provisional_from_ms;
   }
+  // Rows that count as one discharge are in dry weather if any is, and otherwise unknown if any is.
+  bool has_dry_row = false;
+  bool has_unknown_row = false;
+  const auto count_weather = [&] {
+    summary.dry_weather_count += has_dry_row ? 1 : 0;
+    summary.unknown_weather_count += has_unknown_row && !has_dry_row ? 1 : 0;
+    has_dry_row = has_unknown_row = false;
+  };
   for (const Spill& spill : outfall.spills) {
     summary.volume_ml += spill.volume_ml;
     summary.duration_ms += spill.get_duration_ms();
     summary.count_12_24 += spill.count_12_24;
     if (&spill == outfall.spills.data() || !is_gap_unknown(outfall, (&spill - 1)->end_ms, spill.start_ms)) {
       ++summary.spill_count;
-      summary.dry_weather_count += spill.is_dry_weather.value_or(false) ? 1 : 0;
-      summary.unknown_weather_count += spill.is_dry_weather ? 0 : 1;
+      count_weather();
     }
+    has_dry_row |= spill.is_dry_weather.value_or(false);
+    has_unknown_row |= !spill.is_dry_weather.has_value();
     summary.has_every_volume &= spill.has_volume;
     summary.is_provisional |= spill.end_ms >= outfall.provisional_from_ms;
   }
+  count_weather();
   return summary;
 }
 
