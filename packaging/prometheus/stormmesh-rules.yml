@@ -9,10 +9,12 @@ groups:
 
       # An alert lasts until its alarm is known to be over, also if it becomes a consequence or changes its
       # priority. While no target has current data of its site, it is unknown and not over, so that an outage
-      # sends neither a false "resolved" nor a second page.
+      # sends neither a false "resolved" nor a second page. A pending alert ends if it becomes a consequence.
       - record: job:stormmesh_active_alarm:held
         expr: >
-          (job:stormmesh_active_alarm:latched and on (job, alarm, site, outfall)
+          (job:stormmesh_active_alarm:latched
+            and on (job, alarm, site, outfall, priority) ALERTS{alertname="StormmeshAlarm", alertstate="firing"}
+            and on (job, alarm, site, outfall)
             (stormmesh_raised_alarm unless on (job, instance, site) instance:stormmesh_site_reporting:outdated))
           or (job:stormmesh_active_alarm:latched
               and on (job, site) max by (job, site) (stormmesh_site_reporting) == 0
@@ -38,6 +40,31 @@ groups:
             {{ $labels.alarm }} at {{ or $labels.site "the historian" }}
             {{- if $labels.outfall }}, outfall {{ $labels.outfall }}{{ end }}
             {{- if gt $value 1.0 }}; {{ $value }} sites are affected{{ end }}
+
+      # Without a level, a count that stands still does not end `spill`, so one alert can span several spills.
+      # A start that is later than the first one of that alert adds an alert, with that start as a label.
+      - record: instance:stormmesh_spill_start_seconds:first
+        expr: >
+          (instance:stormmesh_spill_start_seconds:first or stormmesh_spill_start_seconds)
+          and on (job, site) job:stormmesh_active_alarm:latched{alarm="spill"}
+
+      - record: job:stormmesh_spill_start_seconds:recurred
+        expr: >
+          max by (job, site) (
+            (stormmesh_spill_start_seconds > instance:stormmesh_spill_start_seconds:first
+             and on (job, instance, site)
+               (stormmesh_raised_alarm{alarm="suspect_sensor"} or stormmesh_shelved_alarm{alarm="suspect_sensor"})
+             unless on (job, instance, site) instance:stormmesh_site_reporting:outdated)
+            or job:stormmesh_spill_start_seconds:recurred)
+          and on (job, site) job:stormmesh_active_alarm:latched{alarm="spill"}
+
+      - alert: StormmeshAlarm
+        expr: >
+          0 * job:stormmesh_active_alarm:latched{alarm="spill", priority="high"}
+          + on (job, site) group_left job:stormmesh_spill_start_seconds:recurred
+        labels: {priority: high, recurrence: '{{ printf "%.0f" $value }}'}
+        annotations:
+          summary: another spill at {{ $labels.site }}, outfall {{ $labels.outfall }}
 
       # The delay lets the historian attribute an alarm to its cause.
       - alert: StormmeshAlarm

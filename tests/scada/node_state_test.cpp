@@ -152,6 +152,13 @@ TEST_F(NodeStateTest, AConsequenceIsRaisedButNotActive) {
                           R"({alarm="high_level",site="S5",outfall=""} 1)"));
 }
 
+TEST_F(NodeStateTest, OnlyASpillHasTheStartOfItsOccurrence) {
+  raise_alarm(1, AlarmCode::kSpill);
+  raise_alarm(6, AlarmCode::kFlood);
+  state_.statuses[1].alarm_raised_ms[static_cast<size_t>(AlarmCode::kSpill)] = 45'000;
+  EXPECT_THAT(list_alarm_series("stormmesh_spill_start_seconds"), ElementsAre(R"({site="S1"} 45)"));
+}
+
 TEST_F(NodeStateTest, AnAlarmFromBeforeTheHistoriansBootHasNoSeries) {
   raise_alarm(1, AlarmCode::kSpill);
   state_.statuses[1].catch_up_stage = CatchUpStage::kUnknown;

@@ -33,7 +33,7 @@ def make_alarm(raised: str, instance: str = "a", **active_by_priority: str) -> l
 def assert_alerts(directory: Path, series: list[dict[str, str]], **expected_by_priority: str) -> None:
     checks = [{"expr": f'count(ALERTS{{alertname="StormmeshAlarm",priority="{priority}"}})',
                "eval_time": f"{step}m",
-               "exp_samples": [{"labels": "{}", "value": 1}] if value == "1" else []}
+               "exp_samples": [{"labels": "{}", "value": int(value)}] if value != "-" else []}
               for priority, values in expected_by_priority.items() for step, value in enumerate(values)]
     (directory / "test.yml").write_text(json.dumps({
         "rule_files": [str(DIRECTORY / "stormmesh-rules.yml")], "evaluation_interval": "1m",
@@ -49,6 +49,30 @@ def test_an_alert_outlasts_its_change_into_a_consequence(tmp_path: Path) -> None
 
 def test_a_consequence_starts_no_alert(tmp_path: Path) -> None:
     assert_alerts(tmp_path, make_target("111") + make_alarm("111"), medium="---", high="---")
+
+
+def test_a_pending_alert_ends_with_its_change_into_a_consequence(tmp_path: Path) -> None:
+    assert_alerts(tmp_path, make_target("11111") + make_alarm("-1111", medium="-1---"), medium="-1---")
+
+
+def make_spill(raised: str, starts: str, suspect_sensor: str, instance: str = "a") -> list[dict[str, str]]:
+    labels = {"alarm": "spill", "site": "R2", "outfall": "CSO"}
+    return [*make_target("1" * len(raised), instance),
+            make_series("stormmesh_raised_alarm", raised, instance, **labels),
+            make_series("stormmesh_active_alarm", raised, instance, priority="high", **labels),
+            make_series("stormmesh_spill_start_seconds", starts, instance, site="R2"),
+            make_series("stormmesh_raised_alarm", suspect_sensor, instance, alarm="suspect_sensor",
+                        site="R2")]
+
+
+def test_a_new_spill_adds_an_alert_while_a_failed_level_holds_the_first(tmp_path: Path) -> None:
+    series = make_spill("111111-11", "111444-77", "-111--111")
+    assert_alerts(tmp_path, series, high="111222-11")
+    assert_alerts(tmp_path, series + make_spill("111111-11", "222244-88", "-111--111", "b"), high="111222-11")
+
+
+def test_a_later_start_adds_no_alert_while_the_level_works(tmp_path: Path) -> None:
+    assert_alerts(tmp_path, make_spill("1111", "1133", "----"), high="1111")
 
 
 def test_a_rising_priority_adds_an_alert_and_resolves_none(tmp_path: Path) -> None:

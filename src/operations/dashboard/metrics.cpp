@@ -163,6 +163,7 @@ std::string format_alarm_metrics(const LiveState& state, const City& city) {
   Series active;
   Series raised;
   Series shelved;
+  Series spill_starts_s;
   const auto add_raised_alarm = [&](std::string_view alarm, SiteIndex site) {
     for (const std::string& outfall : list_outfall_labels(alarm, site, outfalls, city).raised) {
       raised[format_outfall_labels(alarm, site, outfall)] = 1;
@@ -176,6 +177,9 @@ std::string format_alarm_metrics(const LiveState& state, const City& city) {
         shelved[format_labels(name, site)] = 1;
       } else if (alarm.is_active() && !predates_boot(occurrence, state)) {
         add_raised_alarm(name, site);
+        if (name == std::string_view(get_alarm_name(AlarmCode::kSpill))) {
+          spill_starts_s[format_site_label(site, city)] = std::max<int64_t>(0, raised_ms) / 1000;
+        }
         for (const std::string& outfall : list_outfall_labels(name, site, outfalls, city).active) {
           active[fmt::format(R"({},priority="{}")", format_outfall_labels(name, site, outfall),
                              get_priority_name(alarm.priority))] += site_count;
@@ -197,6 +201,7 @@ std::string format_alarm_metrics(const LiveState& state, const City& city) {
   return format_series("active_alarm", "The sites that the cause of each active alarm affects.", active) +
          format_series("raised_alarm", "1 for each active alarm and each of its consequences.", raised) +
          format_series("shelved_alarm", "1 for each shelved alarm.", shelved) +
+         format_series("spill_start_seconds", "When the site's active spill began.", spill_starts_s) +
          format_series("site_reporting", "Whether the historian has a current status of the site.",
                        reporting);
 }
