@@ -274,6 +274,7 @@ overtaken starts with a status line that names its successor.
 - [manual-simulation-pages](manual-simulation-pages.md): Rewriting the README and the pages on simulation, and indexing this journal.
 - [bug-status](bug-status.md): The state of every known bug.
 - [leads-from-outside-tests](leads-from-outside-tests.md): Leads from the tests from outside at c8044460.
+- [resume-test-counted-on-the-radio](resume-test-counted-on-the-radio.md): The test of a resumed run depended on the radio's draws.
 
 ## Bugs: Control law
 

@@ -14,7 +14,7 @@ A steady high reading is an offset or a steady flow, and no sensor of the site t
 | **in doubt, leave the actuators to the hardware; control uses raw readings** | both reproducers pass, and so do the tests of going live |
 
 An offset is confirmed once shadow mode has seen it fall by less than 3 cm in 30 minutes, which also covers a pilot that starts while a tank drains. The entry on the disk has version 2; one of version 1 counts as confirmed if it records a shadow boot.
-A site with an unconfirmed offset over 5 cm prolongs its rest until a rain map shows rain, or its level has risen as far as would wake the mesh. The audit accepts that under its existing rule for rests.
+A site whose own gauge has an unconfirmed offset over 5 cm prolongs its rest until a rain map shows rain, or its level has risen as far as would wake the mesh. The audit accepts that under its existing rule for rests.
 
 **Two regressions, found by a tester of this fix.** A site that prolonged its rest read its rain gauge twice for one sample, and so published no level: the others lost their permits, and a town spilled 591 m3 for 0.
 And a restart in shadow mode discarded a confirmation; it now keeps one if it finds the same offsets. `test_a_rain_gauge_at_a_site_that_boots_on_stored_water_is_heard` and the test of the calibration show them.

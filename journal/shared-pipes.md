@@ -48,4 +48,7 @@ Part 4 ties true releases to those allocations. The runoff is not in this check;
 No generated town showed the planted bug `ignore_bottlenecks` in 40 seeds, since their pipes are all larger than their plant. So the search has a family `shared-pipes`, of 2 to 5 tanks on a random tree of tight pipes.
 There the planted bug fails 14 of 20 seeds, and the fixed code none of 250, with unrestricted storage.
 
+**A regression, found by a tester of this fix.** The audit's routes can form a cycle through a pump whose discharge drains back to its well, and `run` then allocated without bound, as on a public model.
+Such a route now ends, and its pipes are not checked; `test_a_pump_whose_discharge_can_return_to_its_well_is_audited` shows it.
+
 **Tests.** `tests/evaluation/test_shared_pipes.py` (all five fail at c8044460), `RandomFaults.P4HoldsAtSharedPipes`, and `GrantCheckerTest.BranchesHoldNoMoreThanAPipeThatTheyShare`.

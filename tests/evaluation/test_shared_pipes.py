@@ -57,3 +57,18 @@ def test_a_loan_leaves_capacity_for_the_runoff_that_enters_its_pipe(tmp_path: Pa
     depths_m = run.list_depths_m("T")
     assert max(depths_m) > 1 and depths_m[-1] < 0.3, "T must store water, and release it"
     assert (run.flood_m3, run.violations) == (0, [])
+
+
+def test_a_pump_whose_discharge_can_return_to_its_well_is_audited(tmp_path: Path) -> None:
+    sewer = Sewer()
+    sewer.add_tank("Well", 8, 5, 50)
+    sewer.add_catchment("Well", 2, dry_flow_m3s=0.003)
+    sewer.add_junction("Chamber", 12, 3)
+    sewer.add_junction("Crest", 13, 2)
+    sewer.add_row("CURVES", "Lift", "PUMP2", 10, 0.1)
+    sewer.add_row("PUMPS", "Pump", "Well", "Chamber", "Lift", "OFF", 0.6, 0.2)
+    sewer.add_conduit("Main", "Chamber", "Crest", 100, 0.4)
+    sewer.add_conduit("Sewer", "Crest", "Inlet", 100, 0.5)
+    sewer.add_conduit("Drain", "Chamber", "Well", 10, 0.05)
+    sewer.add_site("Well", 4, "Pump")
+    assert Run(sewer.write_scenario(tmp_path, [(0, {"*": 6})], 1)).violations == []

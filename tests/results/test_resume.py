@@ -27,6 +27,8 @@ def kill_after_checkpoint(scenario, directory, *options):
 @pytest.mark.parametrize("policy", ["passive", "equal-filling", "mesh"])
 def test_a_resumed_run_has_the_results_of_an_uninterrupted_one(scenario, tmp_path, policy):
     resumed, whole = tmp_path / "resumed", tmp_path / "whole"
+    # A boot changes the radio's random draws, which would move each later wake by a decision or two.
+    scenario.write_text(scenario.read_text() + "[radio]\nloss = [0, 0]\nhop_delay_s = [4, 4]\n")
     kill_after_checkpoint(scenario, resumed, "--policy", policy)
     assert "Resuming" in run_program("run", scenario, "--out", resumed, *OPTIONS, "--policy", policy).stderr
     run_program("run", scenario, "--out", whole, *OPTIONS, "--policy", policy)

@@ -4,7 +4,6 @@
 #include <cmath>
 #include <cstddef>
 #include <numeric>
-#include <ranges>
 
 #include "core/controller/control/reach_constants.h"
 #include "core/controller/event_log/disk_layout.h"
@@ -114,10 +113,9 @@ void Calibration::update_offsets(const Sample& sample) {
   }
 }
 
+// Only the site's own gauge can feign a flow. A higher level below an actuator closes nothing.
 bool Calibration::has_large_unconfirmed_offset() const {
-  return !are_offsets_confirmed() &&
-         std::ranges::any_of(std::views::iota(size_t{0}, kMaxGaugeCount),
-                             [&](size_t gauge) { return get_offset_m(gauge) > kMaxGaugeErrorM; });
+  return !are_offsets_confirmed() && get_offset_m(0) > kMaxGaugeErrorM;
 }
 
 float Calibration::get_offset_m(size_t gauge) const {

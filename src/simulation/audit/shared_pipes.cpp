@@ -6,10 +6,12 @@
 namespace stormmesh::audit {
 namespace {
 
-// The nodes from `node` to its treatment outfall. Empty if it reaches none.
+// The nodes from `node` to its treatment outfall. Empty if it reaches none, as where the lowest path
+// from a pump's discharge leads back to its well.
 std::vector<uint32_t> list_route(const City& city, const NetworkGeometry& network, uint32_t node) {
   std::vector<uint32_t> route{node};
-  for (uint32_t link = network.get_treatment_link(node); link != kNoIndex;
+  for (uint32_t link = network.get_treatment_link(node);
+       link != kNoIndex && route.size() <= city.model.nodes.size();
        link = network.get_treatment_link(route.back())) {
     route.push_back(get_other_node(city.model.links[link], route.back()));
   }
@@ -36,7 +38,7 @@ std::vector<double> compute_cut_capacities_m3s(const City& city, const NetworkGe
         const std::vector<uint32_t> route = list_route(city, network, source);
         const std::vector<uint32_t> bypass = list_route(city, network, target);
         const auto end = std::mismatch(route.rbegin(), route.rend(), bypass.rbegin(), bypass.rend()).first;
-        const double flow_m3s = bypass.empty() ? 0 : compute_brim_flow_m3s(model, link, source);
+        const double flow_m3s = compute_brim_flow_m3s(model, link, source);
         std::for_each(end, route.rend(), [&](uint32_t node) { capacities_m3s[node] += flow_m3s; });
       }
     }
