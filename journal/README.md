@@ -311,6 +311,7 @@ overtaken starts with a status line that names its successor.
 - [first-boot-on-stored-water](first-boot-on-stored-water.md): A first boot took stored water for a gauge's offset.
 - [opening-in-a-rest-as-wear](opening-in-a-rest-as-wear.md): A gate's opening in a rest counted as wear at the wake.
 - [restarts-keep-gate-shut](restarts-keep-gate-shut.md): A cut-off site that restarts every 4 minutes keeps its gate shut without limit.
+- [loans-flood-a-long-shared-pipe](loans-flood-a-long-shared-pipe.md): Loans still flood a long shared pipe.
 
 ## Bugs: Rain permits and cloudbursts
 
@@ -330,6 +331,8 @@ overtaken starts with a status line that names its successor.
 - [end-of-a-rain-gauge](end-of-a-rain-gauge.md): Far from a dead gauge, a permit outlasts its 4 minutes.
 - [clock-step-ends-revocation](clock-step-ends-revocation.md): A forward step of the wall clock ends a revocation.
 - [partial-apply-renumbers-rain-zones](partial-apply-renumbers-rain-zones.md): After an incomplete `apply` that adds a rain gauge, a site is not revoked in a cloudburst.
+- [fifth-branch-of-rain](fifth-branch-of-rain.md): The fifth branch of a site ignored its own gauge.
+- [handover-in-light-rain](handover-in-light-rain.md): A handover in light rain flooded the street below a tank.
 
 ## Bugs: Commissioning
 
@@ -403,6 +406,7 @@ overtaken starts with a status line that names its successor.
 - [stalled-actuator-keeps-its-setting](stalled-actuator-keeps-its-setting.md): A working actuator that misses its target by 1.5% (gate) or 6% (pump) is left at its last setting.
 - [takeover-during-ramp-down](takeover-during-ramp-down.md): A takeover restarts a pump 3 s after the PLC's own logic stopped it.
 - [version-in-the-plc](version-in-the-plc.md): An old disk image drove with withdrawn limits.
+- [old-disk-without-control-block](old-disk-without-control-block.md): An old disk image restores a withdrawn file at a site without a control block.
 
 ## Bugs: Orders
 
@@ -477,6 +481,8 @@ overtaken starts with a status line that names its successor.
 - [url-list-skips-no-failed-watch](url-list-skips-no-failed-watch.md): `stormmesh lockout URL1,URL2` never tries the second URL while the first `watch` answers.
 - [url-list-stopped-at-a-failed-watch](url-list-stopped-at-a-failed-watch.md): A list of URLs stopped at a `watch` that reached no historian.
 - [viewers-blocked-a-lockout](viewers-blocked-a-lockout.md): Viewers of a frozen store blocked `stormmesh lockout URL`.
+- [unknown-override-starts-later](unknown-override-starts-later.md): An override that is listed as `unknown` starts later.
+- [first-override-refused-after-a-pause](first-override-refused-after-a-pause.md): A pause of its controller made a site refuse an actuator's first override as locked out.
 
 ## Bugs: Site log and its delivery
 
@@ -547,6 +553,10 @@ overtaken starts with a status line that names its successor.
 - [selector-keeps-store-without-district](selector-keeps-store-without-district.md): Every reader keeps the store of a historian that has lost one gateway, so that district's spill never pages.
 - [slow-postgres-statement](slow-postgres-statement.md): A slow PostgreSQL server was taken for a frozen one.
 - [store-choice](store-choice.md): Readers kept the store of a historian that missed a spill.
+- [removal-after-a-partition](removal-after-a-partition.md): `apply` removes a historian whose history the other missed in a partition.
+- [offline-removal-of-the-newer-store](offline-removal-of-the-newer-store.md): `apply --offline` removes a historian although the kept store is older.
+- [removal-loses-levels](removal-loses-levels.md): `apply` removes a stopped historian that has the only levels of the other's downtime.
+- [restore-at-an-upgrade-revises-volumes](restore-at-an-upgrade-revises-volumes.md): `restore` over a store from before schema 8 revises booked volumes.
 
 ## Bugs: Meters and spill records
 
@@ -604,6 +614,7 @@ overtaken starts with a status line that names its successor.
 - [slow-site-clock-blanks-outfall](slow-site-clock-blanks-outfall.md): A site whose date is over 30 minutes behind has an unknown outfall for good.
 - [spill-witnesses](spill-witnesses.md): No evidence read as no spill.
 - [undated-water](undated-water.md): An outage counted as discharge.
+- [restart-hides-a-plc-stop](restart-hides-a-plc-stop.md): A PLC's STOP that ends with a restart reads as "no spill, complete".
 
 ## Bugs: Deployment
 
@@ -629,6 +640,7 @@ overtaken starts with a status line that names its successor.
 - [rotation-cut-off-the-installed-watch](rotation-cut-off-the-installed-watch.md): `rotate-keys` cut off the installed `watch`.
 - [upgrade-order-for-overlapping-readings](upgrade-order-for-overlapping-readings.md): The upgrade stopped at a reading that overlaps the control block.
 - [watch-service-restarts](watch-service-restarts.md): The `watch` service stopped for good, and missed a renewed certificate.
+- [healed-historian-takes-revoked-records](healed-historian-takes-revoked-records.md): A historian that was cut off during `revoke` takes the revoked gateway's records.
 
 ## Bugs: Control room, statuses and alarms
 
@@ -754,3 +766,4 @@ overtaken starts with a status line that names its successor.
 - [process-listing-race](process-listing-race.md): A test listed a process that was exiting.
 - [second-sigterm](second-sigterm.md): A browser test killed a dashboard that was exiting.
 - [shared-address-of-a-sample](shared-address-of-a-sample.md): Two tests of an upgrade could bind one address.
+- [tests-weakened-by-the-fixes](tests-weakened-by-the-fixes.md): Tests that the fixes made less strict.

@@ -1,6 +1,7 @@
 # The state of every known bug
 
 The ids are those of `../shared/KNOWN_BUGS.md`, and those of the later finds TC, TL and TT, which have an entry each ([leads](leads-from-outside-tests.md)).
+VC, VO, VR and VS are the finds of the testers of the fixes, who also listed [weaker tests](tests-weakened-by-the-fixes.md).
 The [README](../README.md#known-issues) describes the open ones. "Script" means an expected failure in [open_bugs.csv](../tests/known_bugs/open_bugs.csv), which gives the test of each id.
 A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of them is.
 
@@ -12,9 +13,17 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | LH2, LH11, LM3, LM5, TC14, TT11 | open | script |
 | MP1, MP6, MT6, TT6, TT7 | open | script |
 | CN17, DB1, DB2, DB3, LM4, TL5, TL10 | open | script |
-| KL4, KL5, KL6, R2 | open | script |
+| KL5, KL6, R2 | open | script |
 | LM8, MT7, TT4, TT5, TT8, TT9, TT10 | open | script |
-| CT2 | open | `test_known_harm`, `test_known_harm_of_a_delayed_step` |
+| VC3 | open | script; [old-disk-without-control-block](old-disk-without-control-block.md) |
+| VC6 | open | script; [loans-flood-a-long-shared-pipe](loans-flood-a-long-shared-pipe.md) |
+| VO4 | open | script; [healed-historian-takes-revoked-records](healed-historian-takes-revoked-records.md) |
+| VO5 | open | script; [unknown-override-starts-later](unknown-override-starts-later.md) |
+| VS2 | open | script; [removal-after-a-partition](removal-after-a-partition.md) |
+| VS3 | open | script; [offline-removal-of-the-newer-store](offline-removal-of-the-newer-store.md) |
+| VS5 | open | script; [removal-loses-levels](removal-loses-levels.md) |
+| VS4 | open | script; [restore-at-an-upgrade-revises-volumes](restore-at-an-upgrade-revises-volumes.md) |
+| VR5 | open | script; [restart-hides-a-plc-stop](restart-hides-a-plc-stop.md) |
 | CT4 | open | `test_known_harm` |
 | CT23 | open | `test_known_harm_of_an_island` |
 | CT10 | open | `throttled-tank-spills` |
@@ -42,15 +51,18 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | KL7, KL8, KL9, KL10, R6 | open | **no test** |
 | CU3, CU5, CU6, FD3, PG9, PG15, SI1, SI2, SI3, SI4, SI5, SI6, SI7, SI9, SI12 | open | **no test** |
 | CU4, FL3, FL4, FL5, FL6, FL7, FL8, MP9, PF9, SI11, WC1, WC2, WC3, WC4, WC5, WC6, WC7, WC8, WC9, WC10, WC11, WC12, WC13, WC14, WC15, WC16, WC17, WC18, WC19, WC20, WC21, WC22, WC23, WC24, WC25 | open | **no test** |
-| what the fixes of LS4, CN4 and TC3 leave | open | **no test** |
+| what the fix of CN4 leaves, and each remainder below that names no test or id | open | **no test** |
 | FL1 | fixed | [chance-failures](chance-failures.md) |
 | LS1, LS2 | fixed | [slow-postgres-statement](slow-postgres-statement.md) |
-| LS3, MT12 | fixed | [removed-historian](removed-historian.md) |
-| LM10, LS4 | fixed | [complete-by-timeout](complete-by-timeout.md) |
+| MT12 | fixed | [removed-historian](removed-historian.md) |
+| LS3 | partly fixed | [removed-historian](removed-historian.md); left: VS2, VS3, VS5 |
+| LM10 | fixed | [complete-by-timeout](complete-by-timeout.md) |
+| LS4 | partly fixed | [complete-by-timeout](complete-by-timeout.md); left: a historian that lacks only levels |
 | LS5 | fixed | [rebooting-gateway](rebooting-gateway.md) |
-| LS6 | fixed | [final-with-one-replica](final-with-one-replica.md) |
+| LS6 | partly fixed | [final-with-one-replica](final-with-one-replica.md); left: a single gateway |
 | MT4, LS7 | fixed | [one-list-of-tables](one-list-of-tables.md) |
-| CR1, TL6 | fixed | [peer-override-called-unknown](peer-override-called-unknown.md) |
+| TL6 | fixed | [peer-override-called-unknown](peer-override-called-unknown.md) |
+| CR1 | partly fixed | [peer-override-called-unknown](peer-override-called-unknown.md); left: VO5 |
 | CR2 | fixed | [replaced-override-took-effect](replaced-override-took-effect.md) |
 | CR3 | fixed | [cut-off-historian-refused-lockouts](cut-off-historian-refused-lockouts.md) |
 | CR4 | fixed | [released-lockout-latched-again](released-lockout-latched-again.md) |
@@ -64,12 +76,14 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | R1 | fixed | [silent-first-address](silent-first-address.md) |
 | LM7 | fixed | [lockout-burst-exhausted-watch](lockout-burst-exhausted-watch.md) |
 | OR7, FD2 | fixed | [release-of-a-withdrawn-override](release-of-a-withdrawn-override.md) |
-| FD1, CL1, CT3, CT5, CT9 | fixed | [safe-depths](safe-depths.md) |
+| FD1, CL1, CT3, CT9 | fixed | [safe-depths](safe-depths.md) |
+| CT2 | partly fixed | [safe-depths](safe-depths.md); left: `test_known_harm`, `test_known_harm_of_a_step_under_permits` |
+| CT5 | partly fixed | [safe-depths](safe-depths.md); left: 880040 drains, but overflows 165 m3 in dry weather (`test_known_harm`) |
 | TC1 | fixed | [actuator-short-of-target](actuator-short-of-target.md) |
 | SF1, SF4 | fixed | [age-of-own-sample](age-of-own-sample.md) |
 | SF6 | fixed | [end-of-control](end-of-control.md) |
 | CN4, CN11, TC5, TC12 | fixed | [invalid-actuator-readings](invalid-actuator-readings.md) |
-| TC3 | fixed | [lockout-at-another-plc](lockout-at-another-plc.md) |
+| TC3 | partly fixed | [lockout-at-another-plc](lockout-at-another-plc.md); left: `commission` accepts one PLC for two sites |
 | LS8 | fixed | [order-copies-filled-a-ring](order-copies-filled-a-ring.md) |
 | SF5 | fixed | [pause-and-frame-age](pause-and-frame-age.md) |
 | LM1 | fixed | [pause-raised-the-upload-timeout](pause-raised-the-upload-timeout.md) |
@@ -78,14 +92,20 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | SF2 | fixed | [release-within-rest](release-within-rest.md) |
 | TL1, TL2 | fixed | [store-choice](store-choice.md) |
 | TC2 | fixed | [unwritable-page](unwritable-page.md) |
-| CT1 | fixed | [version-in-the-plc](version-in-the-plc.md) |
+| CT1 | partly fixed | [version-in-the-plc](version-in-the-plc.md); left: VC3 |
 | CN6, CN7, CN22, S4, S6 | fixed | [alert-identity](alert-identity.md) |
 | MT8, MT9, MT10, MT11, MP2 | fixed | [boot-clock-leads](boot-clock-leads.md) |
-| S3, S5, CN20, R3, R4, PG2 | fixed | [undated-water](undated-water.md) |
-| CN2, CN3, CN5, CN8, CN9, CN10, CN14, CN15, CN18, TL9, TL12, TT2 | fixed | [spill-witnesses](spill-witnesses.md) |
+| S3, S5, CN20, R4 | fixed | [undated-water](undated-water.md) |
+| R3 | partly fixed | [undated-water](undated-water.md); left: simulated runs count from 1 L/s |
+| PG2 | partly fixed | [undated-water](undated-water.md); left: the period is `provisional`, and still `complete` |
+| CN3, CN5, CN8, CN9, CN10, CN14, CN15, CN18, TL9, TT2 | fixed | [spill-witnesses](spill-witnesses.md) |
+| CN2 | partly fixed | [spill-witnesses](spill-witnesses.md); left: VR5 |
+| TL12 | partly fixed | [spill-witnesses](spill-witnesses.md); left: a radio outage |
 | CN13 | fixed | [rain-blips](rain-blips.md) |
-| PG3, PG4, PG5, PG6, PG10, PG12, PG16 | fixed | [return-page-statements](return-page-statements.md) |
-| CL9, CL10 | fixed | [shared-pipes](shared-pipes.md) |
+| PG3, PG5, PG6, PG10, PG12, PG16 | fixed | [return-page-statements](return-page-statements.md) |
+| PG4 | partly fixed | [return-page-statements](return-page-statements.md); left: the modes at the period's start |
+| CL9 | fixed | [shared-pipes](shared-pipes.md) |
+| CL10 | partly fixed | [shared-pipes](shared-pipes.md); left: VC6 |
 | CL2, CL3 | fixed | [no-permit-no-storage](no-permit-no-storage.md) |
 | CL5 | fixed | [river-gate-stores-water](river-gate-stores-water.md) |
 | ST8, ST10 | fixed | [first-boot-on-stored-water](first-boot-on-stored-water.md) |
@@ -103,10 +123,11 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | ST5, ST7, ST9 | fixed | [mixed-inputs-and-damaged-segments](mixed-inputs-and-damaged-segments.md) |
 | CT24 | fixed | [surge-into-a-siphon](surge-into-a-siphon.md) |
 | S1, CN1, MT2 | fixed | [rotation-cut-off-the-installed-watch](rotation-cut-off-the-installed-watch.md) |
-| KL1 | fixed | [missed-revocation](missed-revocation.md) |
+| KL1 | partly fixed | [missed-revocation](missed-revocation.md); left: VO4, and a historian that reaches no witness |
 | CN19 | fixed | [unconfirmed-accounts](unconfirmed-accounts.md) |
+| KL4 | partly fixed | [unconfirmed-accounts](unconfirmed-accounts.md); left: a restore revives removed accounts, and a new password keeps the tokens |
 | MT3 | fixed | [export-overwrote-the-last-period](export-overwrote-the-last-period.md) |
-| MT1 | fixed | [frozen-volumes-in-every-store](frozen-volumes-in-every-store.md) |
+| MT1 | partly fixed | [frozen-volumes-in-every-store](frozen-volumes-in-every-store.md); left: VS4 |
 | S7, R5 | fixed | [watch-service-restarts](watch-service-restarts.md) |
 | MT5 | fixed | [upgrade-order-for-overlapping-readings](upgrade-order-for-overlapping-readings.md) |
 | CL4 | fixed | [fifth-branch-of-rain](fifth-branch-of-rain.md) |

@@ -21,5 +21,8 @@ The key is withheld only with a second historian and at least two witnesses, so 
 **Tests.** The three of `tests/peers/test_revocation.py` fail without the fix. The first replaces the expected failure.
 
 **Cost.** With a dead gateway or peer, a start takes the sites' messages a second later. `revoke` now also names a gateway that does not answer, and exits 1.
+A tester found that the withheld key also delays releases. With two gateways, a dead peer, a dead gateway and a restart, a release given about 270 s after the restart took 391 s, against 175 s at c8044460.
+Another run gave up after 310 s. Lockouts took under 30 s in both versions.
 
 **Left open.** A historian that reaches no witness with the notice still takes the records: the only historian with all other gateways down, one that stays cut off from all of them while it runs, or one whose witnesses missed `revoke` too.
+So can one [whose partition has just ended](healed-historian-takes-revoked-records.md).

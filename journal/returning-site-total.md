@@ -1,6 +1,6 @@
 # A returning site's total reads as exact before its outage's volume has arrived (TL12)
 
-**Status.** Fixed; see [spill-witnesses](spill-witnesses.md).
+**Status.** Partly fixed: after a boot or a failure of the PLC, but not after a radio outage. See [spill-witnesses](spill-witnesses.md).
 
 **Found by** a tester, at c8044460. Severity: low. Source paths are under `src/`.
 

@@ -1,0 +1,23 @@
+# Tests that the fixes made less strict
+
+**Status.** Open, except where a row says otherwise.
+
+**Found by** four testers of the fixes, who compared each changed test with c8044460. None of them wrote the changes.
+
+| test | what it no longer shows |
+| --- | --- |
+| `tests/comparison/test_rain_permits.py` | Five tests moved from `standard/90000` to `flat/90003`, whose storage survives [safe depths](safe-depths.md). On the old town the defaults save 152 m3 of `passive`'s 3,237, where c8044460 saved 2,836. That is 5%, and the test requires 95%. Of other generated towns, one storm each, four kept 0 to 28% of their saving, and three over 80%. |
+| `tests/fault_search/CMakeLists.txt` | The seeds 94102267 (PF2) and 94101384 (PF3) pass, although both bugs are open. The planted bugs `ignore_bottlenecks` and `store_without_permit` were in no test. |
+| `tests/control/rain_plan_test.cpp` | It uses another family of town. The equality of the storing sites became a loop over notes, which passes with none. A depth fraction replaces the assertion on `target_factor`. |
+| `tests/control/commissioning_test.cpp` | `BranchesBeyondTheNeighbourTable...` skips the storage trial and the safe depths. |
+| `tests/evaluation/test_regression_storms.py` | `test_a_regulator_that_pump_runs_fill...` dropped its case with `rest_delay_s = 0`, and gained others. The step at `old-town/60/940016` went from 32 seeds to 8, although its bound is now 0. |
+| `tests/deployment/test_replaced_sites.py` | It checks a line of the log, and not that the PLC gets no setting. |
+| `tests/fault_search/device_checker.cpp` | `lacks_witness` excuses any `at_crest` step for an hour after a sensor fault, even one spike, and any in shadow mode after a pause or a bad response. The product's rule needs 35 s without a level, or a PLC that may have stopped. |
+| `tests/log/status_stamp_test.cpp` | `P3AnUnseenStepOfTheHistoriansClockIsNoStepOfASites` restarted a site across the historian's correction. Its replacement keeps the boot running, so it missed VR6. |
+| `tests/analysis/period_report_test.cpp` | The expected duration of `RandomPeriods` copies the implementation's threshold of 185 s. |
+| `tests/peers/test_revocation.py` | It is as strict for the reported case, but checks only boot records, and has no historian that runs while cut off ([VO4](healed-historian-takes-revoked-records.md)). |
+
+The mock PLC of the scripts for SF3 and SF6 reads 0.1 m downstream, which is now an unconfirmed offset. Its pump is then never taken over, so they did not reach their checks. With 0.02 m it is.
+
+**As strict,** for changed behaviour: `test_watch.py`, `metering_test.cpp`, `AnOutageAcrossAnEdge...`, `test_meters.py`, `test_paging_rules.py`, `node_state_test.cpp`, `rain_logger_test.cpp`,
+`segments_test.cpp`, `test_workers.py`, `test_report_statements.py` and `test_answers.py`.
