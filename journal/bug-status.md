@@ -29,7 +29,7 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | CT10 | open | `throttled-tank-spills` |
 | CT11 | open | `test_a_small_city_has_no_harm` |
 | CT12 | open | `steep-gates-drain-too-far`, `test_known_harm` |
-| CT13 | open | `test_gauges_that_read_high` |
+| CT15 | open | `test_known_harm_of_heavy_radio_loss`, `cloudburst-floods-streets` |
 | CT21 | open | `AnOutageAtTheModelsStart` |
 | PF4 | open | `P4HoldsAtAWeirWhose` |
 | PF5 | open | `KnownBugASurgeIsNoRunoff` |
@@ -42,7 +42,7 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | CU1 | open | `test_a_run_survives_the_loss` |
 | CU2 | open | `test_the_audit_checks_every_lease` |
 | SI10 | open | `test_an_interrupted_run_of_a_release` |
-| CT6, CT7, CT8, CT14, CT15, CT17, CT18, CT19, CT20, CT26, CT27 | open | **no test** |
+| CT6, CT7, CT8, CT14, CT17, CT18, CT19, CT20, CT26, CT27 | open | **no test** |
 | CT16, CT25, FD5, PF1, PF2, PF3, PF6, PF7, PF8 | open | **no test** |
 | OR1, OR3, OR5, OR9, OR10, OR11, OR12, OR13, OR14, OR15 | open | **no test** |
 | FD6, LH1, LH3, LH4, LH5, LH7, LH8, LH9, LH10, LH12, MP8 | open | **no test** |
@@ -50,7 +50,7 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | DB4, DB5, DB6, DB7, PG11, PG13, PG14, R7 | open | **no test** |
 | KL7, KL8, KL9, KL10, R6 | open | **no test** |
 | CU3, CU5, CU6, FD3, PG9, PG15, SI1, SI2, SI3, SI4, SI5, SI6, SI7, SI9, SI12 | open | **no test** |
-| CU4, FL3, FL4, FL5, FL6, FL7, FL8, MP9, PF9, SI11, WC1, WC2, WC3, WC4, WC5, WC6, WC7, WC8, WC9, WC10, WC11, WC12, WC13, WC14, WC15, WC16, WC17, WC18, WC19, WC20, WC21, WC22, WC23, WC24, WC25 | open | **no test** |
+| CU4, FL3, FL4, FL5, FL6, FL7, FL8, MP9, PF9, SI11, WC2, WC3, WC4, WC5, WC6, WC7, WC8, WC10, WC15, WC16, WC17, WC18, WC19, WC20, WC21, WC23, WC24, WC25 | open | **no test** |
 | what the fix of CN4 leaves, and each remainder below that names no test or id | open | **no test** |
 | FL1 | fixed | [chance-failures](chance-failures.md) |
 | LS1, LS2 | fixed | [slow-postgres-statement](slow-postgres-statement.md) |
@@ -79,6 +79,10 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | FD1, CL1, CT3, CT9 | fixed | [safe-depths](safe-depths.md) |
 | CT2 | partly fixed | [safe-depths](safe-depths.md); left: `test_known_harm`, `test_known_harm_of_a_step_under_permits` |
 | CT5 | partly fixed | [safe-depths](safe-depths.md); left: 880040 drains, but overflows 165 m3 in dry weather (`test_known_harm`) |
+| CT13 | partly fixed | [overflow-of-pump-runs](overflow-of-pump-runs.md); left: `test_gauges_that_read_high` |
+| WC1, WC9, WC12, WC13 | fixed | the tests have their limits back, as expected failures where the harm remains |
+| WC11, WC14 | partly fixed | the limits are back; left: [fewer seeds, and another town](tests-weakened-by-the-fixes.md) |
+| WC22 | partly fixed | the search checks movement under lockouts with several historians; left: the rest of that row |
 | TC1 | fixed | [actuator-short-of-target](actuator-short-of-target.md) |
 | SF1, SF4 | fixed | [age-of-own-sample](age-of-own-sample.md) |
 | SF6 | fixed | [end-of-control](end-of-control.md) |
@@ -95,7 +99,8 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | CT1 | partly fixed | [version-in-the-plc](version-in-the-plc.md); left: VC3 |
 | CN6, CN7, CN22, S4, S6 | fixed | [alert-identity](alert-identity.md) |
 | MT8, MT9, MT10, MT11, MP2 | fixed | [boot-clock-leads](boot-clock-leads.md) |
-| S3, S5, CN20, R4 | fixed | [undated-water](undated-water.md) |
+| S3, S5, CN20 | fixed | [undated-water](undated-water.md) |
+| R4 | manual corrected, code unchanged | [undated-water](undated-water.md) |
 | R3 | partly fixed | [undated-water](undated-water.md); left: simulated runs count from 1 L/s |
 | PG2 | partly fixed | [undated-water](undated-water.md); left: the period is `provisional`, and still `complete` |
 | CN3, CN5, CN8, CN9, CN10, CN14, CN15, CN18, TL9, TT2 | fixed | [spill-witnesses](spill-witnesses.md) |
@@ -128,6 +133,9 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | KL4 | partly fixed | [unconfirmed-accounts](unconfirmed-accounts.md); left: a restore revives removed accounts, and a new password keeps the tokens |
 | MT3 | fixed | [export-overwrote-the-last-period](export-overwrote-the-last-period.md) |
 | MT1 | partly fixed | [frozen-volumes-in-every-store](frozen-volumes-in-every-store.md); left: VS4 |
-| S7, R5 | fixed | [watch-service-restarts](watch-service-restarts.md) |
-| MT5 | fixed | [upgrade-order-for-overlapping-readings](upgrade-order-for-overlapping-readings.md) |
+| S7, R5 | fixed | [watch-service-restarts](watch-service-restarts.md); R5 has no test, and systemd was not run |
+| MT5 | manual corrected, code unchanged | [upgrade-order-for-overlapping-readings](upgrade-order-for-overlapping-readings.md) |
 | CL4 | fixed | [fifth-branch-of-rain](fifth-branch-of-rain.md) |
+| a first override after a pause | partly fixed | [first-override-refused-after-a-pause](first-override-refused-after-a-pause.md); left: an actuator with no command in this boot, and a restart |
+| VC2, VC5 | fixed | [first-boot-on-stored-water](first-boot-on-stored-water.md) |
+| VC7 | fixed | [shared-pipes](shared-pipes.md) |

@@ -1,13 +1,13 @@
 # Tests that the fixes made less strict
 
-**Status.** Open, except where a row says otherwise.
+**Status.** Open, except where a row says otherwise. The figures are from bd7ab646.
 
 **Found by** four testers of the fixes, who compared each changed test with c8044460. None of them wrote the changes.
 
 | test | what it no longer shows |
 | --- | --- |
 | `tests/comparison/test_rain_permits.py` | Five tests moved from `standard/90000` to `flat/90003`, whose storage survives [safe depths](safe-depths.md). On the old town the defaults save 152 m3 of `passive`'s 3,237, where c8044460 saved 2,836. That is 5%, and the test requires 95%. Of other generated towns, one storm each, four kept 0 to 28% of their saving, and three over 80%. |
-| `tests/fault_search/CMakeLists.txt` | The seeds 94102267 (PF2) and 94101384 (PF3) pass, although both bugs are open. The planted bugs `ignore_bottlenecks` and `store_without_permit` were in no test. |
+| `tests/fault_search/CMakeLists.txt` | The seeds 94102267 (PF2) and 94101384 (PF3) pass, although both bugs are open. The planted bugs `ignore_bottlenecks` and `store_without_permit` were in no test; the first now has one. |
 | `tests/control/rain_plan_test.cpp` | It uses another family of town. The equality of the storing sites became a loop over notes, which passes with none. A depth fraction replaces the assertion on `target_factor`. |
 | `tests/control/commissioning_test.cpp` | `BranchesBeyondTheNeighbourTable...` skips the storage trial and the safe depths. |
 | `tests/evaluation/test_regression_storms.py` | `test_a_regulator_that_pump_runs_fill...` dropped its case with `rest_delay_s = 0`, and gained others. The step at `old-town/60/940016` went from 32 seeds to 8, although its bound is now 0. |
