@@ -3,9 +3,11 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "operations/deployment/management_client.h"
+#include "platform/drivers/diagnostics.h"
 #include "platform/drivers/monotonic_time.h"
 #include "platform/support/file_stamp.h"
 #include "platform/support/input_error.h"
@@ -18,17 +20,38 @@ constexpr const char* kLocationFileName = "historian.location";
 constexpr int64_t kRetryPeriodUs = 50'000;
 constexpr int64_t kAnswerTimeoutUs = 1'000'000;
 
+// By directory, the paths that a full or read-only disk did not take. Like the file, they are shared by every
+// OperatorLinks of the process.
+std::mutex unsaved_paths_mutex;
+std::map<std::filesystem::path, std::filesystem::path> unsaved_paths;
+
 // Empty without one.
 std::filesystem::path read_kept_path(const std::filesystem::path& directory) {
+  {
+    const std::lock_guard lock(unsaved_paths_mutex);
+    if (const auto entry = unsaved_paths.find(directory); entry != unsaved_paths.end()) {
+      return entry->second;
+    }
+  }
   const std::filesystem::path path = directory / kLocationFileName;
-  return access(path.c_str(), R_OK) == 0 ? read_text_file(path, kMaxConfigBytes) : "";
+  return access(path.c_str(), R_OK) == 0 && is_regular_file(path) ? read_text_file(path, kMaxConfigBytes)
+                                                                  : "";
 }
 
 void keep_path(const std::filesystem::path& directory, const std::filesystem::path& path) {
   std::error_code ignored;
   // A historian that runs from `directory` itself keeps it current.
-  if (!equivalent(directory, path.parent_path(), ignored) && read_kept_path(directory) != path) {
+  if (equivalent(directory, path.parent_path(), ignored) || read_kept_path(directory) == path) {
+    return;
+  }
+  try {
     write_private_file(directory / kLocationFileName, path.native());
+    const std::lock_guard lock(unsaved_paths_mutex);
+    unsaved_paths.erase(directory);
+  } catch (const std::runtime_error& error) {
+    log_line("warning: {} is kept only in memory: {}", kLocationFileName, error.what());
+    const std::lock_guard lock(unsaved_paths_mutex);
+    unsaved_paths[directory] = path;
   }
 }
 
