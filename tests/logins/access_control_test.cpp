@@ -86,9 +86,11 @@ TEST_F(AccessControlTest, AccountsThatNoHistorianConfirmsGiveOnlyLockoutsAndLate
   const auto send_request = [&](const AccessSettings& settings, const char* method, OrderAction action) {
     HttpRequest request = make_request(method, "/api/orders");
     request.authorization = "Bearer " + token;
+    request.body = format_json(
+        {{"action", get_order_action_name(action)}, {"asset", "G1"}, {"setting", 0.5}, {"duration_s", 60}});
     const auto handle_request = [&](const HttpRequest& given, const Login& login) {
-      if (OperatorOrder order{.action = action}; given.method == "POST") {
-        authorise_order(login, order);
+      if (given.method == "POST") {
+        parse_order_request(given.body, login);
       }
       return make_text_response(200, "");
     };
@@ -98,10 +100,10 @@ TEST_F(AccessControlTest, AccountsThatNoHistorianConfirmsGiveOnlyLockoutsAndLate
   const AccessSettings expired{.unconfirmed_write_timeout = 0ms, .unconfirmed_read_timeout = 0ms};
   for (const OrderAction action : {OrderAction::kRelease, OrderAction::kOverride}) {
     EXPECT_EQ(send_request({.unconfirmed_write_timeout = 1h}, "POST", action), 200);
-    EXPECT_THROW(send_request(unconfirmed, "POST", action), PermissionError);
+    EXPECT_THROW(send_request(unconfirmed, "POST", action), UnconfirmedLoginError);
   }
-  EXPECT_EQ(send_request(unconfirmed, "GET", {}), 200);
-  EXPECT_EQ(send_request(expired, "GET", {}), 503);
+  EXPECT_EQ(send_request(unconfirmed, "GET", OrderAction::kLockout), 200);
+  EXPECT_EQ(send_request(expired, "GET", OrderAction::kLockout), 503);
   EXPECT_EQ(send_request(expired, "POST", OrderAction::kLockout), 200);
 }
 

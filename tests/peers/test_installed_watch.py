@@ -85,6 +85,33 @@ def test_a_watch_that_is_cut_off_from_a_running_historian_shows_nothing(pilot: P
         wait_until(lambda: read_status(url, token)[0] == 200)
 
 
+def test_an_unconfirmed_watch_takes_a_lockout_and_passes_on_a_release(pilot: Pilot) -> None:  # noqa: F811
+    [token] = commission_with_tokens(pilot, "crew")
+    isolated_copy, connected_copy = (copy_deployment(pilot, name) for name in ("isolated", "connected"))
+    address = pilot.read_config("historian")["program"]["address"]
+    replace_text(isolated_copy / "historian.toml", re.escape(address), f"{HOST}:7398")
+    with start_watch(isolated_copy) as isolated_url, start_watch(connected_copy) as connected_url:
+        wait_until(lambda: read_status(isolated_url, token)[0] == 503)
+        assert "did not answer" in run_command("lockout", isolated_url, "G_R2", "--wait-s", 1, token=token,
+                                               status=1)
+        assert "acknowledged" in send_lockout(connected_url, "G_R2", token)
+        assert "only lockouts" in run_command("release", isolated_url, "G_R2", token=token, status=1)
+        assert "acknowledged" in run_command("release", f"{isolated_url},{connected_url}", "G_R2",
+                                             "--wait-s", TIMEOUT_S / 2, token=token)
+
+
+def test_a_watch_that_cannot_save_the_location_follows_keys_and_accounts(pilot: Pilot) -> None:  # noqa: F811
+    crew_token, leaver_token = commission_with_tokens(pilot, "crew", "leaver")
+    installed_copy = copy_deployment(pilot, "installed")
+    # File modes would not stop root.
+    (installed_copy / "historian.location").mkdir()
+    pilot.run_command("rotate-keys")
+    with start_watch(installed_copy) as url:
+        run_command("account", "remove", pilot.deployment, "leaver")
+        wait_until(lambda: read_status(url, leaver_token)[0] == 401)
+        assert "acknowledged" in send_lockout(url, "G_R2", crew_token)
+
+
 def test_a_watch_without_a_historians_file_says_that_its_copy_is_old(pilot: Pilot) -> None:  # noqa: F811
     [token] = commission_with_tokens(pilot, "crew")
     installed_copy = copy_deployment(pilot, "installed")

@@ -20,9 +20,8 @@ std::string authorise_author(const Login& login, const std::string& claimed_auth
     throw PermissionError(fmt::format("refused: '{}' is a viewer, and this needs an operator", login.name));
   }
   if (!login.is_confirmed) {
-    throw PermissionError(fmt::format(
-        "refused: no historian has confirmed the account '{}' lately, so it can give only lockouts here",
-        login.name));
+    throw UnconfirmedLoginError(fmt::format(
+        "no historian has confirmed the account '{}' lately, so it can give only lockouts here", login.name));
   }
   if (login.name.empty()) {
     return claimed_author;

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <stdexcept>
 #include <string>
 #include <string_view>
 
@@ -36,8 +37,14 @@ class PermissionError : public InputError {
   using InputError::InputError;
 };
 
+// Not a refusal: another `watch`, or this one after its next exchange of the accounts, may take the request.
+class UnconfirmedLoginError : public std::runtime_error {
+ public:
+  using runtime_error::runtime_error;
+};
+
 // Returns the author of an order or an alarm action. `claimed_author` may be empty. Throws PermissionError
-// for a viewer, for an unconfirmed login, and for another author than the login.
+// for a viewer and for another author than the login, and UnconfirmedLoginError unless `login.is_confirmed`.
 std::string authorise_author(const Login& login, const std::string& claimed_author);
 
 // Sets the author of `order`. A lockout needs no confirmed login. Also throws PermissionError if it names

@@ -36,12 +36,10 @@ size_t parse_index(const json& object, const char* key, size_t count) {
   return value;
 }
 
-std::string parse_author(const json& request, const Login& login) {
-  std::string author = authorise_author(login, request.value("author", ""));
+void validate_author(const std::string& author) {
   if (author.find_first_not_of(" \t\r\n") == std::string::npos || author.size() > kMaxAuthorSize) {
     throw InputError(fmt::format("the author is '{}'; give a name of 1 to {} bytes", author, kMaxAuthorSize));
   }
-  return author;
 }
 
 // Never by index, which a page that has stayed open may have from another list of sites.
@@ -78,7 +76,12 @@ AlarmOccurrence parse_occurrence(const json& object, size_t site_count) {
 OrderCommand parse_order_request(const std::string& body, const Login& login) {
   return parse_request(body, "order", [&](const json& request) {
     OperatorOrder order{parse_order_action(request.at("action")), parse_asset(request),
-                        parse_author(request, login)};
+                        request.value("author", "")};
+    if (order.action == OrderAction::kRelease) {
+      order.owner = request.value("owner", "");
+    }
+    authorise_order(login, order);
+    validate_author(order.author);
     // Nothing else shows how long a browser, a proxy or a socket has held the request.
     const bool has_given_time = request.contains("given");
     const std::optional<int64_t> age_us =
@@ -88,13 +91,11 @@ OrderCommand parse_order_request(const std::string& body, const Login& login) {
       order.target_id = request.contains("order") ? parse_index(request, "order", size_t{UINT32_MAX} + 1) : 0;
       order.is_age_known = age_us.has_value();
       order.prior_age_us = age_us.value_or(0);
-      order.owner = request.value("owner", "");
     }
     if (order.action == OrderAction::kOverride) {
       order.setting = request.at("setting");
       order.duration_s = request.at("duration_s");
     }
-    authorise_order(login, order);
     const double wait_s = request.value("wait_s", 0.0);
     if (wait_s < 0 || wait_s > kMaxWaitS) {
       throw InputError(fmt::format("wait_s is {}; expected 0 to {}", wait_s, kMaxWaitS));
@@ -109,8 +110,9 @@ std::vector<AlarmAction> parse_alarm_request(const std::string& body, const Logi
                                              int64_t time_ms) {
   return parse_request(body, "alarm action", [&](const json& request) {
     AlarmAction action{.kind = parse_alarm_action(request.at("action").get<std::string>()),
-                       .author = parse_author(request, login),
+                       .author = authorise_author(login, request.value("author", "")),
                        .time_ms = time_ms};
+    validate_author(action.author);
     if (action.kind == AlarmActionKind::kShelve) {
       const double duration_s = request.at("duration_s");
       if (duration_s < 1 || duration_s > kMaxShelvingS) {
