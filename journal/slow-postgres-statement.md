@@ -21,5 +21,5 @@ The server now ends a statement whose client has gone (`client_connection_check_
 **Measured.** A store of 839d36b with 3 million records, on a server whose every read was delayed by 1 ms, migrated in 45 s, was backed up in 479 s and restored over itself in 961 s,
 with the same rows and all three indexes afterwards. That is one run on an overloaded machine. The store of 153 million records has not been run.
 
-**Cost.** A frozen server is noticed after 35 s instead of 30, because of the second connection's timeout. One server process that hangs in a statement, while the server still answers, now holds the historian until systemd's watchdog of 300 s, and a command for ever.
+**Cost.** A frozen server is noticed after 35 s instead of 30, because of the second connection's timeout. One server process that hangs in a statement, while the server still answers, now holds the historian until systemd's watchdog of 300 s, and a command for ever. [A later change](frozen-postgres-backend.md) narrowed that.
 The historian still takes no order while it migrates.

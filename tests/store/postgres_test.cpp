@@ -8,6 +8,7 @@
 #include "common/postgres_server.h"
 #include "platform/support/input_error.h"
 #include "services/historian/postgres/postgres_session.h"
+#include "services/historian/store/database.h"
 #include "store/test_historian.h"
 
 namespace stormmesh::test {
@@ -20,6 +21,8 @@ using testing::ThrowsMessage;
 
 constexpr const char* kCancelWait =
     "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+
+constexpr const char* kSleepStatement = "SELECT FROM pg_sleep(100)";
 
 class Failover : public testing::Test {
  protected:
@@ -146,6 +149,43 @@ TEST(Postgres, AStatementMayTakeLongerThanTheReplyTimeout) {
   const PostgresServer server;
   postgres::Session session(server.get_uri(), StoreAccess::kReadWrite);
   EXPECT_EQ(session.query("SELECT 7 FROM pg_sleep(35)", {}).get_integer(0, 0), 7);
+}
+
+// Stops the backend of `connection` inside `run_statement`, which must execute kSleepStatement.
+void expect_timeout_at_frozen_backend(const PostgresServer& server, Connection& connection,
+                                      const std::function<void()>& run_statement) {
+  const std::unique_ptr<Cursor> cursor = connection.prepare("SELECT pg_backend_pid()");
+  ASSERT_TRUE(cursor->step());
+  const auto pid = static_cast<pid_t>(cursor->get_integer(0));
+  ASSERT_GT(pid, 1);
+  auto result = std::async(std::launch::async, run_statement).share();
+  server.wait_for_row("SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep'");
+  ASSERT_EQ(kill(pid, SIGSTOP), 0);
+  EXPECT_EQ(result.wait_for(std::chrono::minutes(2)), std::future_status::ready);
+  kill(pid, SIGCONT);
+  EXPECT_THAT([&] { result.get(); }, ThrowsMessage<std::runtime_error>(HasSubstr("no reply within 30 s")));
+}
+
+TEST(Postgres, ACancellableReaderTimesOutAtAFrozenBackend) {
+  const PostgresServer server;
+  const TestHistorian store{server.get_uri()};
+  Database database(store.location, StoreAccess::kReadOnly);
+  Connection& connection = database.get_connection();
+  connection.set_cancellation_check([] { return false; });
+  expect_timeout_at_frozen_backend(server, connection,
+                                   [&] { connection.scan_query(kSleepStatement, [](const Row&) {}); });
+}
+
+TEST(Postgres, ARunningHistorianAwaitsAScanButTimesOutAtAFrozenBackend) {
+  const PostgresServer server;
+  Database database(server.get_uri(), StoreAccess::kHistorian);
+  Connection& connection = database.get_connection();
+  connection.create_schema();
+  connection.update_standby_state();
+  int row_count = 0;
+  connection.scan_query("SELECT FROM pg_sleep(35)", [&](const Row&) { ++row_count; });
+  EXPECT_EQ(row_count, 1);
+  expect_timeout_at_frozen_backend(server, connection, [&] { connection.prepare(kSleepStatement)->step(); });
 }
 
 TEST_F(Failover, ACommitThatWaitsForADeadStandbyTimesOut) {

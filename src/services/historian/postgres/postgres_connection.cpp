@@ -138,7 +138,9 @@ class PostgresConnection final : public Connection {
   void scan_query(const std::string& sql, const RowHandler& handle_row) override {
     session_.scan_query(sql, handle_row);
   }
+  // A reader whose client waits for the result.
   void set_cancellation_check(const std::function<bool()>& is_cancelled) override {
+    session_.set_timeout_renewal(TimeoutRenewal::kNone);
     session_.set_cancellation_check(is_cancelled);
   }
   void begin_snapshot() override { session_.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"); }
@@ -150,7 +152,9 @@ class PostgresConnection final : public Connection {
       session_.close();
     }
   }
+  // Only a running historian calls this, after the migration. Only its scans grow with the store.
   StandbyState update_standby_state() override {
+    session_.set_timeout_renewal(TimeoutRenewal::kScans);
     const Result state = choose_commit_mode();
     if (state.get_integer(0, 0) == 0 || commits_locally_) {
       return StandbyState::kAbsent;

@@ -134,6 +134,7 @@ Session::Session(const PostgresUri& uri, StoreAccess access) : uri_(uri), access
   const Result process = query(kSelectProcess, {});
   process_id_ = process.get_integer(0, 0);
   start_us_ = process.get_integer(0, 1);
+  renewal_ = TimeoutRenewal::kAllStatements;
 }
 
 void Session::handle_notice(void* session, const pg_result* notice) {
@@ -172,7 +173,9 @@ void Session::scan_query(const std::string& sql, const RowHandler& handle_row) {
                       needs_transaction ? "BEGIN READ ONLY;" : "", sql));
   try {
     for (int row_count = kFetchRowCount; row_count == kFetchRowCount;) {
+      is_fetching_ = true;
       const Result result = execute(fmt::format("FETCH {} FROM scan", kFetchRowCount));
+      is_fetching_ = false;
       row_count = result.get_row_count();
       for (int row = 0; row < row_count; ++row) {
         handle_row(ResultRow(result, row));
@@ -279,14 +282,14 @@ void Session::wait_for_socket(bool has_output) {
 }
 
 bool Session::is_server_working() {
-  if (!start_us_) {
+  if (renewal_ == TimeoutRenewal::kNone || (renewal_ == TimeoutRenewal::kScans && !is_fetching_)) {
     return false;
   }
   try {
     Session probe(uri_, access_);
-    probe.start_us_.reset();
+    probe.renewal_ = TimeoutRenewal::kNone;
     probe.is_cancelled_ = is_cancelled_;
-    return probe.query(kSelectWorkingProcess, std::array{Parameter(process_id_), Parameter(*start_us_)})
+    return probe.query(kSelectWorkingProcess, std::array{Parameter(process_id_), Parameter(start_us_)})
                .get_row_count() > 0;
   } catch (const std::runtime_error&) {
     return false;

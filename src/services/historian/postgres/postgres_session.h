@@ -1,6 +1,7 @@
-// One libpq connection, with a timeout on every wait. The timeout is renewed for as long as a second
-// connection finds the server at work on the statement, so it limits no statement's size. After any failure
-// the connection is closed, which rolls back its transaction, and every later call fails too.
+// One libpq connection, with a timeout on every wait. Within the TimeoutRenewal, the timeout is renewed for
+// as long as a second connection finds the server at work on the statement, so it limits no statement's size.
+// After any failure the connection is closed, which rolls back its transaction, and every later call fails
+// too.
 //
 // A wait is never cancelled: PostgreSQL then reports success for a commit that no standby has, with only a
 // warning. For the case that someone else cancels it, every warning is a failure.
@@ -70,6 +71,10 @@ struct Parameter {
   bool is_binary = false;
 };
 
+// The statements that may outlast the reply timeout. The server reports a frozen process as active too, so a
+// program that recovers by connecting again excludes its short statements.
+enum class TimeoutRenewal : uint8_t { kAllStatements, kScans, kNone };
+
 class Session {
  public:
   // Tries the hosts of `uri` in turn, until one is in the role that `access` needs.
@@ -93,6 +98,7 @@ class Session {
   void copy_rows(const std::string& sql, std::span<const uint8_t> data);
   // See Connection::set_cancellation_check.
   void set_cancellation_check(const std::function<bool()>& is_cancelled) { is_cancelled_ = is_cancelled; }
+  void set_timeout_renewal(TimeoutRenewal renewal) { renewal_ = renewal; }
   void close() noexcept { handle_.reset(); }
 
  private:
@@ -116,7 +122,9 @@ class Session {
 
   PostgresUri uri_;
   StoreAccess access_;
-  std::optional<int64_t> start_us_;  // Of the server's process. Empty for one that must answer in time.
+  TimeoutRenewal renewal_ = TimeoutRenewal::kNone;
+  bool is_fetching_ = false;
+  int64_t start_us_ = 0;  // Of the server's process.
   int64_t process_id_ = 0;
   std::string name_ = "PostgreSQL";
   std::string warning_;
