@@ -21,7 +21,7 @@ as the sewer had left them, and the dry-weather detector. The rules' step also r
 1. A join is `restore_state` and a new clock. The second list is gone, so state that a checkpoint has cannot be missing from a cut. A joined segment needs no warm-up.
 2. The check compares each node, tank soil and aquifer with its own tolerance, and every pump's setting. The old check of the total stays, so no cut passes that failed before.
    The scale is the store's range in the earlier segment, and not its capacity: a lagoon that gains 0.3% of its capacity in each segment would otherwise be reset for ever.
-3. A tolerance of 0 runs each segment once, from its predecessor. It is the default for a record that takes a minute or two (under `mesh` only with pumps or rules), and for a model with an outfall that drains onto
+3. A tolerance of 0 runs each segment once, from its predecessor. It is the default for a record that takes a minute or two, and for a model with an outfall that drains onto
    land, whose surface no check compares.
 
 The third exists because no tolerance can keep the phase of a wet well. It is never forgotten, so only a serial run has it, and it moved one outfall of 255 m3 by 5%. A serial

@@ -7,7 +7,7 @@ import os
 from pathlib import Path
 
 import pytest
-from conftest import read_rows, run_program, run_unbroken
+from conftest import read_rows, run_program, run_study, run_unbroken, write_scenario
 from random_towns import write_town
 
 SEED_RANGE = os.environ.get("STORMMESH_STUDY_SEEDS")
@@ -44,6 +44,12 @@ def test_the_phase_of_a_wet_well_is_no_effect_of_control(tmp_path: Path) -> None
     passive_m3, mesh_m3 = (sum(float(row["volume_m3"]) for row in rows if row["policy"] == policy)
                            for policy in ("passive", "mesh"))
     assert passive_m3 > 100 and mesh_m3 == pytest.approx(passive_m3, rel=1e-3)
+
+
+def test_both_policies_are_cut_alike_in_a_town_without_pumps(tmp_path: Path) -> None:
+    policies = run_study(write_scenario(tmp_path), tmp_path / "study")["policies"]
+    assert policies["mesh"]["cuts"] == policies["passive"]["cuts"]
+    assert policies["mesh"]["cuts"]["joined_count"] >= 5
 
 
 @pytest.mark.parametrize("seed", SEEDS)

@@ -98,18 +98,13 @@ SegmentPlan plan_serial_segments(Policy policy, std::span<const int64_t> cut_tim
 }  // namespace
 
 // Any tolerance loses the phase of a cycle, which can decide a small spill, so a cheap record runs in
-// sequence. If only one policy kept that phase, it would count as the effect of control.
-double choose_cut_tolerance_percent(const City& city, Policy policy) {
+// sequence. Both policies have one tolerance, or the error of the cuts would count as the effect of control.
+double choose_cut_tolerance_percent(const City& city) {
   const Model& model = city.model;
-  const bool can_cycle =
-      !model.rules.empty() || std::ranges::count(model.links, LinkKind::kPump, &Link::kind) > 0;
   // No CutState has the surface and the soil that receive an outfall's water.
   const bool has_routed_outfall = std::ranges::any_of(
       model.nodes, [](const Node& node) { return node.outfall.route_to_subcatchment != kNoIndex; });
-  return has_routed_outfall ||
-                 ((policy == Policy::kPassive || can_cycle) && estimate_serial_cost(city) <= kMaxSerialCost)
-             ? 0
-             : kDefaultTolerancePercent;
+  return has_routed_outfall || estimate_serial_cost(city) <= kMaxSerialCost ? 0 : kDefaultTolerancePercent;
 }
 
 SegmentPlan plan_segments(Policy policy, std::span<const int64_t> cut_times_ms, const SegmentResults& results,

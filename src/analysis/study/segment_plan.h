@@ -22,8 +22,8 @@ inline int64_t compute_mismatch_ml(const SegmentResult& earlier, const SegmentRe
   return later.initial_state.storage_ml - earlier.final_state.storage_ml;
 }
 
-// The tolerance of `policy` if the user sets none.
-double choose_cut_tolerance_percent(const City& city, Policy policy);
+// The tolerance of both policies if the user sets none.
+double choose_cut_tolerance_percent(const City& city);
 
 // If the fraction of `tolerance` is 0, every segment runs once, after the one before it. The final plan
 // does not depend on the order in which `results` arrive.

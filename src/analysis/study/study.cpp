@@ -69,13 +69,8 @@ class Study {
   }
 
  private:
-  double select_cut_tolerance_percent(Policy policy) const {
-    return options_.cut_tolerance_percent.value_or(choose_cut_tolerance_percent(city_, policy));
-  }
-
   SegmentPlan plan_policy(Policy policy) const {
-    return plan_segments(policy, cut_times_ms_, results_,
-                         {cut_tolerances_percent_.at(policy) / 100, pump_phase_ml_});
+    return plan_segments(policy, cut_times_ms_, results_, {cut_tolerance_percent_ / 100, pump_phase_ml_});
   }
 
   std::vector<Segment> list_missing_segments() const {
@@ -138,7 +133,7 @@ class Study {
             {"has_control", controlled_policy_ == Policy::kMesh},
             {"has_coupled_hydrology", has_coupled_hydrology(city_.model)},
             {"min_counted_flow_lps", kMinCountedFlowLps},
-            {"cut_tolerance_percent", cut_tolerances_percent_.at(controlled_policy_)},
+            {"cut_tolerance_percent", cut_tolerance_percent_},
             {"pump_phase_ml", pump_phase_ml_}};
   }
 
@@ -158,9 +153,8 @@ class Study {
   const City city_;
   const RainRecord wet_weather_;
   const std::vector<int64_t> cut_times_ms_;
-  const std::map<Policy, double> cut_tolerances_percent_{
-      {Policy::kPassive, select_cut_tolerance_percent(Policy::kPassive)},
-      {Policy::kMesh, select_cut_tolerance_percent(Policy::kMesh)}};
+  const double cut_tolerance_percent_ =
+      options_.cut_tolerance_percent.value_or(choose_cut_tolerance_percent(city_));
   const double pump_phase_ml_ = compute_pump_phase_ml(city_.model);
   const StudyDirectory directory_;
   SegmentResults results_;
