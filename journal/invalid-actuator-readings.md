@@ -12,7 +12,7 @@
 **Cause.** The driver had two answers to a bad value: discard the sample, or clamp the value. Only the site's own level had a monitor.
 
 **Fix.** No value and no refused request discards a sample. The driver marks what is invalid, and `ActuatorSensorCheck` judges positions and downstream levels. While one is invalid the law pauses and the site's figures in the mesh expire.
-From the third such sample the site raises `suspect_sensor` and returns its actuators through the guard. Lockouts, overrides and spills do not depend on the check.
+From the third such sample the site raises `suspect_sensor` and returns its actuators through the guard. Lockouts, spills and the overrides of gates do not depend on the check; for pumps see [override-with-invalid-feedback](override-with-invalid-feedback.md).
 An invalid target in the control block is now a defect of the PLC, under which lockouts apply. Commissioning gives each actuator an `outlet_range_m`.
 
 | option | why not |

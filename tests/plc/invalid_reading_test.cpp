@@ -78,6 +78,17 @@ TEST_P(InvalidReadingTest, StartsAnUndrivenPumpForAnOverrideOnlyWithAValidPositi
   EXPECT_EQ(get_pump().is_running, !GetParam().position);
 }
 
+TEST_F(InvalidReadingTest, StoresAnOverrideOfAnUndrivenPumpOnlyWithAValidPosition) {
+  set_reading({.position = NAN});
+  run_for(60s);
+  execute_order({.id = 1, .action = OrderAction::kOverride, .setting = 1, .duration_ms = 900'000});
+  EXPECT_FALSE(read_held_orders().contains(1));
+  set_reading({});
+  run_for(180s);
+  EXPECT_TRUE(read_held_orders().contains(1));
+  EXPECT_TRUE(get_pump().is_running);
+}
+
 TEST_F(InvalidReadingTest, ReturnsTheActuatorIfAHighDownstreamLevelFreezes) {
   set_reading({.downstream_depth_m = 0});
   EXPECT_FALSE(run_until(200s, [&] { return !get_pump().is_driven; }));

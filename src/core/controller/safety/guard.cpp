@@ -70,6 +70,11 @@ std::optional<Command> Guard::validate_request(uint8_t actuator_index, const Req
   if (request.order_update && may_release_start_pump(actuator_index, *request.order_update, sample)) {
     return std::nullopt;
   }
+  // No setting reaches an undriven pump whose feedback is invalid, so its override must stay unacknowledged.
+  if (request.order_update && request.order_update->kind == CommandKind::kOverride && !reading.is_driven &&
+      !reading.has_valid_position && config_.actuators[actuator_index].limits.kind == ActuatorKind::kPump) {
+    return std::nullopt;
+  }
   const std::optional<Command> order_command = make_order_command(command, request.order_update, reading);
   // An override is stored after its setting has been applied, since storing it acknowledges it. A release
   // waits only for a protective setting, which a series of them could delay without bound.
