@@ -18,5 +18,5 @@ A controller of an earlier release takes a marked stamp for an untested PLC, so 
 
 **Tests.** `tests/plc/config_mark_test.cpp`, and `test_a_site_with_an_old_image_does_not_drive_with_a_withdrawn_limit`, which was an expected failure.
 
-**Cost.** A downgrade needs `--test-plc` at each site whose file has changed. Versions above 4,095 are not told apart. One new deployment in 256 shares its predecessor's byte, and its sites then need a change by `apply`.
+**Cost.** A new deployment [needs a new test](stamp-collision.md) at each site whose file has changed. A downgrade needs `--test-plc` at each site whose file has changed. Versions above 4,095 are not told apart. One new deployment in 256 shares its predecessor's byte, and its sites then need a change by `apply`.
 A new or reprogrammed PLC has no mark. Nor is one stored if the PLC is silent at the moment of a change to shadow mode.

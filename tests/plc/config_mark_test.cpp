@@ -36,8 +36,10 @@ TEST_F(ConfigMarkTest, OnlyTheLatestVersionDrivesAlsoWithAnEmptyDisk) {
   EXPECT_TRUE(run_version(5001));
 }
 
-TEST_F(ConfigMarkTest, AnotherDeploymentStartsAgain) {
+TEST_F(ConfigMarkTest, AnotherDeploymentStartsAgainAfterATest) {
   EXPECT_TRUE(run_version(9));
+  EXPECT_FALSE(run_version(1, 8));
+  plc->header.test_stamp = kTestStamp;
   EXPECT_TRUE(run_version(1, 8));
   EXPECT_TRUE(run_version(2, 8));
   EXPECT_FALSE(run_version(1, 8));
@@ -48,6 +50,14 @@ TEST_F(ConfigMarkTest, NoVersionMakesAnUntestedPlcPass) {
     plc->header.test_stamp = value;
     EXPECT_FALSE(run_version(3));
     EXPECT_EQ(plc->header.test_stamp, value);
+  }
+}
+
+TEST_F(ConfigMarkTest, AStampThatDiffersOnlyInTheBitsOfTheMarkIsNeitherDrivenNorOverwritten) {
+  for (const uint32_t difference : {0x1F'FFFEU, 0x8'0004U, 7U << 13 | 900U << 1}) {
+    plc->header.test_stamp = kTestStamp ^ difference;
+    EXPECT_FALSE(run_version(3));
+    EXPECT_EQ(plc->header.test_stamp, kTestStamp ^ difference);
   }
 }
 

@@ -62,6 +62,15 @@ LevelSwitch decode_level_switch(uint16_t flags) {
   return (flags & PlcActuatorStatus::kFloatFlag) != 0 ? LevelSwitch::kFloat : LevelSwitch::kNone;
 }
 
+// Empty unless `value` is the site's test stamp, bare or with a mark of this deployment. One stamp of another
+// site in 2,048 decodes as a mark of some deployment.
+std::optional<ConfigMark> decode_own_mark(uint32_t value, const RegisterLayout& layout) {
+  const std::optional<ConfigMark> mark = ConfigMark::decode_register(value, layout.test_stamp);
+  const bool is_own =
+      value == layout.test_stamp || (mark && mark->deployment == layout.config_mark.deployment);
+  return is_own ? mark : std::nullopt;
+}
+
 }  // namespace
 
 size_t PlcIo::compute_arena_size(const RegisterLayout& layout) {
@@ -137,7 +146,7 @@ bool PlcIo::is_other_site(const PlcHeader& header) const {
 }
 
 std::optional<PlcFault> PlcIo::find_defect(const PlcHeader& header) {
-  const std::optional<ConfigMark> mark = ConfigMark::decode_register(header.test_stamp, layout_.test_stamp);
+  const std::optional<ConfigMark> mark = decode_own_mark(header.test_stamp, layout_);
   if (mark && mark->supersedes(layout_.config_mark)) {
     return PlcFault{PlcError::kOutdatedConfig, mark->version, layout_.config_mark.version};
   }
@@ -328,7 +337,7 @@ void PlcIo::store_config_mark() {
   if (!header_ || is_version1()) {
     return;
   }
-  const std::optional<ConfigMark> mark = ConfigMark::decode_register(header_->test_stamp, layout_.test_stamp);
+  const std::optional<ConfigMark> mark = decode_own_mark(header_->test_stamp, layout_);
   const uint32_t value = layout_.config_mark.encode_register(layout_.test_stamp);
   if (mark ? value != header_->test_stamp : actuators_.empty() && value != layout_.test_stamp) {
     has_failed_write_ = false;
