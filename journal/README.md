@@ -407,6 +407,8 @@ overtaken starts with a status line that names its successor.
 - [takeover-during-ramp-down](takeover-during-ramp-down.md): A takeover restarts a pump 3 s after the PLC's own logic stopped it.
 - [version-in-the-plc](version-in-the-plc.md): An old disk image drove with withdrawn limits.
 - [old-disk-without-control-block](old-disk-without-control-block.md): An old disk image restores a withdrawn file at a site without a control block.
+- [stamp-collision](stamp-collision.md): A controller drove another site's PLC whose stamp agreed in 11 bits.
+- [override-with-invalid-feedback](override-with-invalid-feedback.md): An override of a pump with an invalid feedback was acknowledged, and never applied.
 
 ## Bugs: Orders
 
@@ -483,6 +485,8 @@ overtaken starts with a status line that names its successor.
 - [viewers-blocked-a-lockout](viewers-blocked-a-lockout.md): Viewers of a frozen store blocked `stormmesh lockout URL`.
 - [unknown-override-starts-later](unknown-override-starts-later.md): An override that is listed as `unknown` starts later.
 - [first-override-refused-after-a-pause](first-override-refused-after-a-pause.md): A pause of its controller made a site refuse an actuator's first override as locked out.
+- [unconfirmed-lockout-refused](unconfirmed-lockout-refused.md): `watch` refused lockouts while its accounts were unconfirmed.
+- [url-list-stopped-at-an-unconfirmed-watch](url-list-stopped-at-an-unconfirmed-watch.md): A list of URLs ended at a `watch` that reached no historian.
 
 ## Bugs: Site log and its delivery
 
@@ -557,6 +561,7 @@ overtaken starts with a status line that names its successor.
 - [offline-removal-of-the-newer-store](offline-removal-of-the-newer-store.md): `apply --offline` removes a historian although the kept store is older.
 - [removal-loses-levels](removal-loses-levels.md): `apply` removes a stopped historian that has the only levels of the other's downtime.
 - [restore-at-an-upgrade-revises-volumes](restore-at-an-upgrade-revises-volumes.md): `restore` over a store from before schema 8 revises booked volumes.
+- [frozen-postgres-backend](frozen-postgres-backend.md): A frozen PostgreSQL backend was awaited without a limit.
 
 ## Bugs: Meters and spill records
 
@@ -615,6 +620,7 @@ overtaken starts with a status line that names its successor.
 - [spill-witnesses](spill-witnesses.md): No evidence read as no spill.
 - [undated-water](undated-water.md): An outage counted as discharge.
 - [restart-hides-a-plc-stop](restart-hides-a-plc-stop.md): A PLC's STOP that ends with a restart reads as "no spill, complete".
+- [weather-of-merged-spills](weather-of-merged-spills.md): The return dropped a dry-weather spill that spills.csv listed.
 
 ## Bugs: Deployment
 
@@ -641,6 +647,7 @@ overtaken starts with a status line that names its successor.
 - [upgrade-order-for-overlapping-readings](upgrade-order-for-overlapping-readings.md): The upgrade stopped at a reading that overlaps the control block.
 - [watch-service-restarts](watch-service-restarts.md): The `watch` service stopped for good, and missed a renewed certificate.
 - [healed-historian-takes-revoked-records](healed-historian-takes-revoked-records.md): A historian that was cut off during `revoke` takes the revoked gateway's records.
+- [unwritable-historian-location](unwritable-historian-location.md): A `watch` that could not write `historian.location` exchanged no accounts.
 
 ## Bugs: Control room, statuses and alarms
 
@@ -668,6 +675,8 @@ overtaken starts with a status line that names its successor.
 - [own-alarm-action-not-shown](own-alarm-action-not-shown.md): With two historians, a login does not see its own alarm action at once.
 - [shelving-under-fast-clock](shelving-under-fast-clock.md): A shelving under a fast clock vanishes at the correction, and hides a later spill.
 - [unconfirmed-accounts](unconfirmed-accounts.md): A `watch` without a historian trusted its accounts for ever.
+- [spill-after-a-held-spill](spill-after-a-held-spill.md): The spill after a held spill did not page.
+- [pending-consequence-pages](pending-consequence-pages.md): A consequence paged beside its cause.
 
 ## Bugs: Native plant and EPA SWMM
 
@@ -723,6 +732,7 @@ overtaken starts with a status line that names its successor.
 - [segment-weather](segment-weather.md): A segment derived its weather from itself.
 - [study-cuts-delayed-override](study-cuts-delayed-override.md): A study cuts the record within an override that an outage has delayed.
 - [study-state-at-cuts](study-state-at-cuts.md): A study lost slow state at its cuts.
+- [policies-cut-alike](policies-cut-alike.md): A study reported harm that control does not cause.
 
 ## Bugs: Reports
 

@@ -139,3 +139,13 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | a first override after a pause | partly fixed | [first-override-refused-after-a-pause](first-override-refused-after-a-pause.md); left: an actuator with no command in this boot, and a restart |
 | VC2, VC5 | fixed | [first-boot-on-stored-water](first-boot-on-stored-water.md) |
 | VC7 | fixed | [shared-pipes](shared-pipes.md) |
+| VC1 | partly fixed | [stamp-collision](stamp-collision.md); left: a lockout through a wrong address, for one pair of sites in 2,048 |
+| VC4 | fixed | [override-with-invalid-feedback](override-with-invalid-feedback.md) |
+| VO1 | fixed | [unconfirmed-lockout-refused](unconfirmed-lockout-refused.md) |
+| VO2 | fixed | [unwritable-historian-location](unwritable-historian-location.md) |
+| VO3 | fixed | [url-list-stopped-at-an-unconfirmed-watch](url-list-stopped-at-an-unconfirmed-watch.md) |
+| VS1 | partly fixed | [frozen-postgres-backend](frozen-postgres-backend.md); left: a migration, a historian's scan, a command, and the opening of a store |
+| VR1 | fixed | [policies-cut-alike](policies-cut-alike.md) |
+| VR2 | fixed | [spill-after-a-held-spill](spill-after-a-held-spill.md) |
+| VR3 | fixed | [weather-of-merged-spills](weather-of-merged-spills.md) |
+| VR4 | fixed | [pending-consequence-pages](pending-consequence-pages.md) |
