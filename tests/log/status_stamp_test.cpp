@@ -142,6 +142,28 @@ TEST_F(StatusStampTest, P3AWrongClockOfTheHistorianLeavesNoLeadOnceItIsSet) {
   EXPECT_THAT(steps, testing::Each(testing::Field(&ClockStep::step_ms, 0)));
 }
 
+TEST_F(StatusStampTest, P3AStepOfTheHistoriansClockClearsTheFalseLeadOfAnEndedBoot) {
+  run_for(3600);
+  network_.start_historian(3'600'000);
+  reboot_with_lag(4, 900'000);
+  reboot_with_lag(5, 0);
+  run_for(3600);
+  network_.sites[5].stop();
+  run_for(1800);  // No status of that boot may arrive after the step.
+  const auto read_steps = [&] {
+    Database database(network_.get_database_path(), StoreAccess::kReadOnly);
+    return read_clock_steps(database);
+  };
+  ASSERT_THAT(read_steps(),
+              testing::Contains(testing::FieldsAre(5, 2, kHistorianClock, testing::Lt(-3'500'000))));
+  network_.start_historian(-3'600'000);
+  reboot_with_lag(5, 0);
+  run_for(3600);
+  const std::vector<ClockStep> steps = read_steps();
+  EXPECT_THAT(steps, testing::Contains(testing::FieldsAre(5, 2, kHistorianClock, 0)));
+  EXPECT_THAT(steps, testing::Contains(testing::FieldsAre(4, 2, kHistorianClock, testing::Lt(-500'000))));
+}
+
 TEST_F(StatusStampTest, ALeadIsAtMostThatOfTheStamp) {
   network_.historian.reset();
   Database database(network_.get_database_path(), StoreAccess::kReadWrite);

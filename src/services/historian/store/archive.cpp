@@ -9,6 +9,7 @@
 #include "services/historian/orders/order_records.h"
 #include "services/historian/orders/order_table.h"
 #include "services/historian/store/catalogue_table.h"
+#include "services/historian/store/clock_step_table.h"
 
 namespace stormmesh {
 namespace {
@@ -56,6 +57,10 @@ Database open_database(const StoreLocation& location, const Catalogue& catalogue
       options.has_readers ? prefetch_orders(database) : std::future<StoredOrders>();
   prepare_database(database, catalogue, options.keys.deployment_id);
   database.count_commits();
+  // Before OrderQueue stores the new origin, so that a crash in between loses no step.
+  if (const std::optional<int64_t> offset_ms = read_clock_offset_ms(database, options.clock_origin.id)) {
+    clear_leads_of_historian_step(database, options.clock_origin.offset_ms - *offset_ms);
+  }
   prefetched_orders = std::move(orders);
   return database;
 }

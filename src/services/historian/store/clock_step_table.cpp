@@ -58,6 +58,29 @@ std::vector<ClockStep> read_clock_steps(Database& database) {
   return steps;
 }
 
+void clear_leads_of_historian_step(Database& database, int64_t step_ms) {
+  if (std::abs(step_ms) < kMinClockStepMs) {
+    return;
+  }
+  std::vector<ClockStep> false_leads;
+  Statement query(database,
+                  "SELECT site_id, epoch, step_ms FROM clock_steps AS steps "
+                  "WHERE epoch = (SELECT max(epoch) FROM clock_steps WHERE site_id = steps.site_id)");
+  while (query.step()) {
+    if (std::abs(query.get(2) - step_ms) < kMinClockStepMs) {
+      false_leads.push_back({query.get<SiteIndex>(0), query.get<uint32_t>(1), kHistorianClock, query.get(2)});
+    }
+  }
+  if (false_leads.empty()) {
+    return;
+  }
+  Transaction transaction(database);
+  for (const ClockStep& lead : false_leads) {
+    clear_false_leads(database, lead.site, lead.epoch, lead.step_ms);
+  }
+  transaction.commit();
+}
+
 void ClockStepTable::add_lead(int64_t now_ms, SiteIndex site, uint32_t epoch, int64_t lead_ms,
                               int64_t stamp_lead_ms) {
   BootClock& clock = sites_[site];
