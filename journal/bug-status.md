@@ -149,3 +149,4 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | VR2 | fixed | [spill-after-a-held-spill](spill-after-a-held-spill.md) |
 | VR3 | fixed | [weather-of-merged-spills](weather-of-merged-spills.md) |
 | VR4 | fixed | [pending-consequence-pages](pending-consequence-pages.md) |
+| VR6 | partly fixed | [false-lead-of-an-ended-boot](false-lead-of-an-ended-boot.md); left: a correction with a reboot of the historian's machine |

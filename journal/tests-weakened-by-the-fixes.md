@@ -13,7 +13,7 @@
 | `tests/evaluation/test_regression_storms.py` | `test_a_regulator_that_pump_runs_fill...` dropped its case with `rest_delay_s = 0`, and gained others. The step at `old-town/60/940016` went from 32 seeds to 8, although its bound is now 0. |
 | `tests/deployment/test_replaced_sites.py` | It checks a line of the log, and not that the PLC gets no setting. |
 | `tests/fault_search/device_checker.cpp` | `lacks_witness` excuses any `at_crest` step for an hour after a sensor fault, even one spike, and any in shadow mode after a pause or a bad response. The product's rule needs 35 s without a level, or a PLC that may have stopped. |
-| `tests/log/status_stamp_test.cpp` | `P3AnUnseenStepOfTheHistoriansClockIsNoStepOfASites` restarted a site across the historian's correction. Its replacement keeps the boot running, so it missed VR6. |
+| `tests/log/status_stamp_test.cpp` | `P3AnUnseenStepOfTheHistoriansClockIsNoStepOfASites` restarted a site across the historian's correction. Its replacement keeps the boot running, so it missed VR6. [That fix](false-lead-of-an-ended-boot.md) added a test with a restart. |
 | `tests/analysis/period_report_test.cpp` | The expected duration of `RandomPeriods` copies the implementation's threshold of 185 s. |
 | `tests/peers/test_revocation.py` | It is as strict for the reported case, but checks only boot records, and has no historian that runs while cut off ([VO4](healed-historian-takes-revoked-records.md)). |
 
