@@ -4,6 +4,7 @@
 
 #include <bit>
 #include <map>
+#include <set>
 
 #include "model/city/generator.h"
 #include "model/city/rain_gauge_sites.h"
@@ -28,11 +29,14 @@ size_t count_storing_sites(const Commissioning& commissioning) {
 TEST(RainPlan, KeepsEverySiteWithASafeDepthAndCoversEachWithSeveralGauges) {
   const Commissioning commissioning = commission_city(make_city());
   const Commissioning unrestricted = commission_city(make_city("control.design_storm_mm_per_h = 0\n"));
-  for (size_t index = 0; const std::string& note : commissioning.notes) {
-    if (unrestricted.sites[commissioning.noted_sites[index++]].takes_grants()) {
-      EXPECT_THAT(note, HasSubstr("it has no safe depth"));
+  std::set<SiteIndex> unsafe_sites;
+  for (size_t index = 0; index < commissioning.notes.size(); ++index) {
+    if (commissioning.notes[index].find("it has no safe depth") != std::string::npos) {
+      unsafe_sites.insert(commissioning.noted_sites[index]);
     }
   }
+  EXPECT_FALSE(unsafe_sites.empty());
+  EXPECT_EQ(count_storing_sites(commissioning) + unsafe_sites.size(), count_storing_sites(unrestricted));
   RainZoneMask zones = 0;
   for (const SiteConfig& config : commissioning.sites) {
     zones |= config.rain.zone ? 1U << *config.rain.zone : 0;
