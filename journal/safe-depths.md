@@ -13,7 +13,8 @@ The audit used to bound a full depth by half of the limit. It now bounds a safe 
 **Tests.** `test_a_step_under_permits_floods_no_street`, `test_a_step_neither_floods_nor_trips_a_float` and `RainPlan.TheStorageThatFloodsMost…` fail without the fix.
 [Savings](../docs/savings.md) has the results.
 
-**Cost.** About half of the saving in those towns, and nearly all of it in generated towns of the families `standard` and `steep`, whose streets flood with any water that is in their pipes.
+**Cost.** The saving falls from 57.7% to 22.7% in those towns, from 55.4% to 48.6% in Lindmere's 2014, and from 63.3% to 17.5% in 20 generated towns, whose streets flood with any water that is in their pipes.
+The default generated town of 60 sites stores nothing. Commissioning runs up to 16 more storms of 105 minutes. On EPA SWMM the worst single burst adds 1.1% over the twelve towns, and 0.7% on the native plant.
 
 ## What was tried
 
