@@ -25,3 +25,5 @@ Steady rain that lasts through the whole shadow period can still be confirmed as
 
 **Tests.** `tests/evaluation/test_first_boot.py` (all six fail at c8044460), and `CalibrationTest.OnlyASteadyLevelInShadowModeConfirmsAnOffset`.
 Seed 4 of the thaw, which its finder had not traced, passes too; I did not trace it either.
+
+**The example's PLCs** showed 0.3 m in dry weather, up to 0.25 m above the model's level. Sites that first booted in control took that for an unconfirmed offset and drove nothing, so 15 deployment tests waited until their timeouts. The example now shows 0.06 m.

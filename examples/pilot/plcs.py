@@ -25,6 +25,8 @@ TOTAL_ADDRESS = 20
 CONTROL_BLOCK = 1000
 HEARTBEAT = CONTROL_BLOCK + HEARTBEAT_OFFSET
 STROKE_MS = 120_000
+# A site that first boots in control over 5 cm above its dry-weather level waits for rain before it drives.
+DRY_WEATHER_LEVEL_M = 0.06
 PUMP_START_LEVEL_M, PUMP_STOP_LEVEL_M = 1.5, 0.5
 
 
@@ -68,7 +70,7 @@ class Plc(ModbusSlaveContext):
         super().__init__(zero_mode=True)
         self.actuators = actuators
         self.program = PlcProgram(actuators)
-        self.level_m = 0.3
+        self.level_m = DRY_WEATHER_LEVEL_M
         self.total_litres = 0
         self.speed = speed
         self.scan_ms = self.read_clock_ms()

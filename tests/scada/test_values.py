@@ -26,7 +26,7 @@ def test_levels_positions_modes_spills_rain_and_alarms_arrive_by_name(running_pi
     pilot.send_order("override", "G_R2", "--setting", 0.4, "--for-s", 86_400)
     host.wait_for_reading("R2", "Mode", "override")
     host.wait_for_reading("R2", "Actuators/G_R2/Position", 40)
-    assert abs(host.get_reading("R2", "Level")[0] - 0.3) < 0.1
+    assert abs(host.get_reading("R2", "Level")[0] - pilot.plcs["R2"].level_m) < 0.05
     assert start_s - 10 < host.get_reading("R2", "Sample Time")[0] / 1000 < time.time() + 10
 
     pilot.wait_for_reading("R2")
