@@ -21,6 +21,7 @@ And a restart in shadow mode discarded a confirmation; it now keeps one if it fi
 
 **Cost.** A site that first boots on stored water lets that water go, and without a rain map it joins the next storm only once its level has risen 0.2 m.
 A gauge that is truly over 5 cm high, and was never in shadow mode, is now used as it reads in a storm.
+The example's mock PLCs showed a constant 0.3 m, so their gates were never taken over and 16 tests of deployments hung. They now show 0.06 m, a level of dry weather. That changes those tests' workload, and no second person has checked it.
 Steady rain that lasts through the whole shadow period can still be confirmed as an offset, until the level first falls.
 
 **Tests.** `tests/evaluation/test_first_boot.py` (all six fail at c8044460), and `CalibrationTest.OnlyASteadyLevelInShadowModeConfirmsAnOffset`.
