@@ -122,7 +122,9 @@ def test_a_restart_does_not_end_the_alarm_of_a_spill(pilot: Pilot, fetch_dashboa
     pilot.start_program("R2")
     pilot.wait_for_reading("R2")
     assert read_priority(fetch_dashboard, "spill") == "high"
-    assert is_outfall_unknown(fetch_dashboard)
+    # The new boot's status may reach the dashboard after its first reading.
+    wait_until(lambda: is_outfall_unknown(fetch_dashboard))
+    assert read_priority(fetch_dashboard, "spill") == "high"
     plc.level_m = 0.3
     wait_until(lambda: not read_priority(fetch_dashboard, "spill"))
 
