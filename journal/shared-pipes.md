@@ -23,7 +23,7 @@ The hard part is the runoff at a manhole that no controller measures. These were
 | **all ungranted water that the site measures, capped by what the pipe's catchment can yield** | safe for any pattern of rain; in uniform rain it lends less than it could |
 
 A relay measures by its depth and the trial's table of flows. Backwater reads as runoff, which errs toward smaller loans exactly when the sewer below is full.
-A branch's new release passes for a fall of the runoff until its water arrives, so the mean has a memory of 300 s. The loop is stable while the travel time is under about 470 s; beyond that the limit can swing between its two bounds. That case was not run.
+A branch's new release passes for a fall of the runoff until its water arrives, so the mean has a memory of 300 s. The loop is stable while the travel time is under about 470 s; beyond that the limit can swing between its two bounds. A tester then showed [a pipe of 2 km](loans-flood-a-long-shared-pipe.md) that still floods 39 m3, for 408 before. That is open.
 
 Measured capacities are those at the rim, and gates exceed a grant by up to 15%. So a capacity loses up to that margin, but only as far as the head up to the level limit does not cover it. A margin on every pipe would idle interceptors.
 
