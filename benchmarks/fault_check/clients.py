@@ -5,14 +5,15 @@ import http.client
 import json
 import random
 import socket
+import ssl
 import struct
 import threading
 from typing import Any
 
 from .deployment import Asset, Deployment
 from .history import MINUTE_MS, Event
-from .machines import HistorianMachine
-from .network import FIRST_PLC_PORT, HOST, WATCH_PORTS
+from .machines import CERTIFICATE_NAME, HistorianMachine
+from .network import FIRST_PLC_PORT, WATCH_PORTS
 
 ORDER_WAIT_MS = 3 * MINUTE_MS
 RESPONSE_TIMEOUT_S = 20
@@ -27,22 +28,6 @@ STORE_STATEMENTS = (
     "SELECT 'lacking', site_id FROM lacking_sites",
     "SELECT site, epoch, sequence, time_ms, kind, asset, value, reason, total_ml, gap_last_sequence, "
     "volume_ml, is_lower_bound, is_provisional FROM records")
-
-
-def send_request(watch_index: int, path: str, token: str, body: object = None,
-                 timeout_s: float = RESPONSE_TIMEOUT_S) -> tuple[int, Any]:
-    """Returns the status, which is 0 without a response, and the JSON or the text of an error."""
-    headers = {"Content-Type": "application/json", **({"Authorization": f"Bearer {token}"} if token else {})}
-    link = http.client.HTTPConnection(HOST, WATCH_PORTS[watch_index], timeout_s)
-    try:
-        with contextlib.closing(link):
-            link.request("GET" if body is None else "POST", path, None if body is None else json.dumps(body),
-                         headers)
-            response = link.getresponse()
-            content = response.read()
-    except (OSError, http.client.HTTPException) as error:
-        return 0, type(error).__name__
-    return response.status, json.loads(content) if response.status == 200 else content.decode()
 
 
 def read_registers(link: socket.socket, address: int, count: int) -> bytes:
@@ -62,12 +47,32 @@ class Clients:
         self.are_orders_over = threading.Event()
         self.is_storm_over = threading.Event()
         self.is_run_over = threading.Event()
+        self.tls_context = ssl.create_default_context(cafile=deployment.directory / CERTIFICATE_NAME)
+
+    def send_request(self, watch_index: int, path: str, token: str, body: object = None,
+                     timeout_s: float = RESPONSE_TIMEOUT_S) -> tuple[int, Any]:
+        """Returns the status, which is 0 without a response, and the JSON or the text of an error."""
+        headers = {"Content-Type": "application/json"}
+        if token:
+            headers["Authorization"] = f"Bearer {token}"
+        link = http.client.HTTPSConnection(self.deployment.historians[watch_index].host,
+                                           WATCH_PORTS[watch_index], timeout=timeout_s,
+                                           context=self.tls_context)
+        try:
+            with contextlib.closing(link):
+                link.request("GET" if body is None else "POST", path,
+                             None if body is None else json.dumps(body), headers)
+                response = link.getresponse()
+                content = response.read()
+        except (OSError, http.client.HTTPException) as error:
+            return 0, type(error).__name__
+        return response.status, json.loads(content) if response.status == 200 else content.decode()
 
     def read_plc(self, asset: Asset) -> None:
         """The PLC's registers are the truth about orders, and no program of the deployment relays them."""
         sent_ms = self.clock.read_ms()
-        with contextlib.suppress(OSError), socket.create_connection((HOST, FIRST_PLC_PORT + asset.site_index),
-                                                                    RESPONSE_TIMEOUT_S) as link:
+        address = (self.deployment.settings.plant_host, FIRST_PLC_PORT + asset.site_index)
+        with contextlib.suppress(OSError), socket.create_connection(address, RESPONSE_TIMEOUT_S) as link:
             status = read_registers(link, STATUS_ADDRESS + STATUS_SIZE * asset.actuator_index, STATUS_SIZE)
             position = read_registers(link, POSITION_ADDRESS + 4 * asset.actuator_index, 2)
             if len(status) == 2 * STATUS_SIZE and position:
@@ -85,7 +90,7 @@ class Clients:
 
     def read_state(self, watch_index: int, token: str) -> Event:
         sent_ms = self.clock.read_ms()
-        status, state = send_request(watch_index, "/api/state", token)
+        status, state = self.send_request(watch_index, "/api/state", token)
         fields = {} if status != 200 else {
             "phase": state["phase"], "missing_sites": state["missing_sites"], "spills": state["spills"],
             "orders_in_force": [[order["id"], order["action"]] for order in state["orders"]
@@ -102,14 +107,17 @@ class Clients:
         order = {"asset": self.ranked_assets[0].name, "action": "lockout"}
         while not self.is_storm_over.wait(0.25):
             for index in range(len(WATCH_PORTS)):
-                statuses = {"anonymous": send_request(index, "/api/state", "")[0],
-                            "viewer": send_request(index, "/api/orders", self.viewer_token, order)[0]}
+                statuses = {"anonymous": self.send_request(index, "/api/state", "")[0],
+                            "viewer": self.send_request(index, "/api/orders", self.viewer_token, order)[0]}
                 for role, status in statuses.items():
                     self.history.append_event("unauthorised", watch=index, role=role, status=status)
 
-    def poll_store(self, machine: HistorianMachine) -> None:
-        """Records the difference between consecutive snapshots."""
+    def poll_store(self, machine: HistorianMachine, earlier_snapshots: list[Event]) -> None:
+        """Records the difference between consecutive snapshots. It runs on the historian's host."""
         previous_rows: set[str] = set()
+        for snapshot in (event for event in earlier_snapshots if event["machine"] == machine.name):
+            previous_rows.difference_update(snapshot["removed"])
+            previous_rows.update(snapshot["added"])
         while True:
             is_last = self.is_run_over.is_set()
             sent_ms, period_ms = self.clock.read_ms(), REFILL_POLL_MS
@@ -144,10 +152,11 @@ class Crew:
         sent_ms = self.clients.last_order_times_ms[asset] = self.clock.read_ms()
         for index in self.generator.sample(range(len(WATCH_PORTS)), len(WATCH_PORTS)):
             body = {"asset": asset.name, "action": action, "wait_s": wait_s, **fields}
-            status, response = send_request(index, "/api/clock", "")
+            status, response = self.clients.send_request(index, "/api/clock", "")
             if status == 200:
-                status, response = send_request(index, "/api/orders", self.token, {**body, "given": response},
-                                                wait_s + RESPONSE_TIMEOUT_S)
+                status, response = self.clients.send_request(index, "/api/orders", self.token,
+                                                             {**body, "given": response},
+                                                             wait_s + RESPONSE_TIMEOUT_S)
             if response != "ConnectionRefusedError":
                 break
         receipt = response if status == 200 else {"id": 0, "state": "error", "warning": response}

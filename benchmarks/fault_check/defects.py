@@ -10,7 +10,7 @@ from run_files import Actuation
 
 from . import client_rules, log_rules
 from .history import MINUTE_MS, Event
-from .record import Record, Row, parse_row
+from .record import PLANT_LEAD_MS, Record, Row, parse_row
 
 Defect = Callable[[Record], object]
 HUGE_FLOW_LPS = 1e6
@@ -103,7 +103,8 @@ def repeat_actuations(record: Record) -> None:
 
 
 def delay_actuations(record: Record) -> None:
-    change_actuations(record, lambda actuation: [actuation._replace(time_ms=actuation.time_ms + 10_001)])
+    delay_ms = PLANT_LEAD_MS + 10_001
+    change_actuations(record, lambda actuation: [actuation._replace(time_ms=actuation.time_ms + delay_ms)])
 
 
 def cycle_dry_pump(record: Record) -> None:

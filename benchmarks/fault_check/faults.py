@@ -73,6 +73,8 @@ def plan_faults(deployment: Deployment, ranked_assets: list[Asset], seed: int) -
 
 
 class FaultInjector:
+    """Every host follows the whole plan, and applies it to its own machines and incoming datagrams."""
+
     def __init__(self, deployment: Deployment, storm_start_ms: int) -> None:
         self.deployment = deployment
         self.storm_start_ms = storm_start_ms
@@ -86,7 +88,7 @@ class FaultInjector:
         elif fault.action == "cut_off":
             network.set_cut_off([machine.port for machine in fault.machines], True)
         elif fault.action == "crash_database":
-            self.deployment.postgres_historian.crash_database()
+            self.apply_to_machines(fault, lambda *_: self.deployment.postgres_historian.crash_database())
         else:
             self.apply_to_machines(fault, self.stop_machine)
 
@@ -108,7 +110,7 @@ class FaultInjector:
         elif fault.action == "cut_off":
             network.set_cut_off([machine.port for machine in fault.machines], False)
         elif fault.action == "crash_database":
-            self.deployment.postgres_historian.start_database()
+            self.apply_to_machines(fault, lambda *_: self.deployment.postgres_historian.start_database())
         else:
             self.apply_to_machines(fault, self.resume_machine)
 
@@ -119,22 +121,25 @@ class FaultInjector:
             self.deployment.history.append_event("start", machine=machine.name, action=action)
             machine.start_programs()
 
-    @staticmethod
-    def apply_to_machines(fault: Fault, function: Callable[[str, Machine], None]) -> None:
-        with ThreadPoolExecutor(16) as pool:
-            list(pool.map(lambda machine: function(fault.action, machine), fault.machines))
+    def list_local_machines(self, fault: Fault) -> list[Machine]:
+        return [machine for machine in fault.machines if machine.host == self.deployment.host]
 
-    def inject_fault(self, fault: Fault) -> None:
+    def apply_to_machines(self, fault: Fault, function: Callable[[str, Machine], None]) -> None:
+        with ThreadPoolExecutor(16) as pool:
+            list(pool.map(lambda machine: function(fault.action, machine), self.list_local_machines(fault)))
+
+    def inject_fault(self, index: int, fault: Fault) -> None:
         if fault.action == "roll_back":
             self.wait_for_minute(IMAGE_MIN)
-            for machine in fault.machines:
-                machine.save_image()
+            for machine in self.list_local_machines(fault):
+                if not machine.image.exists():
+                    machine.save_image()
         self.wait_for_minute(fault.start_min)
         start_ms = self.deployment.clock.read_ms()
         self.begin_fault(fault)
         self.wait_for_minute(fault.start_min + fault.duration_min)
         self.end_fault(fault)
-        self.deployment.history.append_event("fault", start_ms=start_ms, action=fault.action,
+        self.deployment.history.append_event("fault", index=index, start_ms=start_ms, action=fault.action,
                                              machines=[machine.name for machine in fault.machines])
 
 

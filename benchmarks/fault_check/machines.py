@@ -1,6 +1,7 @@
 """The machines of a deployment: a directory as the disk, and the processes that run on it."""
 
 import contextlib
+import os
 import re
 import shutil
 import signal
@@ -8,25 +9,48 @@ import sqlite3
 import subprocess
 import time
 from pathlib import Path
+from typing import NamedTuple
 
 from .network import FIRST_SITE_PORT, HISTORIAN_PORTS, WATCH_PORTS
 
 POSTGRES_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
 POSTGRES_PORT = 5432
 CONFIG_NAMES = ("historian.toml", "historian-2.toml")
+CERTIFICATE_NAME, PRIVATE_KEY_NAME = "watch.crt", "watch.key"
 QUERY_TIMEOUT_S = 60
 
 
+class RunPaths(NamedTuple):
+    program: Path
+    run_directory: Path
+    host_directory: Path  # The evidence, which a power loss must not damage.
+    disk_directory: Path
+
+
+def run_command(*words: object) -> str:
+    result = subprocess.run(list(map(str, words)), text=True, capture_output=True)
+    if result.returncode != 0:
+        raise RuntimeError(f"{words[0]} {words[1]} exited {result.returncode}: {result.stderr}")
+    return result.stdout
+
+
+def sync_tree(directory: Path) -> None:
+    """Unlike `sync`, this leaves the other machines' writes to the next power loss."""
+    for path in (*directory.rglob("*"), directory, directory.parent):
+        descriptor = os.open(path, os.O_RDONLY)
+        os.fsync(descriptor)
+        os.close(descriptor)
+
+
 class Machine:
-    def __init__(self, name: str, port: int, program: Path, run_directory: Path) -> None:
+    def __init__(self, name: str, port: int, host: str, paths: RunPaths) -> None:
         self.name = name
         self.port = port
-        self.program = program
-        self.run_directory = run_directory
-        self.disk = run_directory / "disks" / name
-        self.image = run_directory / "images" / name
+        self.host = host
+        self.program, self.run_directory, self.host_directory, disk_directory = paths
+        self.disk = disk_directory / name
+        self.image = disk_directory / "images" / name
         self.processes: list[subprocess.Popen[bytes]] = []
-        self.install_files()
 
     def install_files(self) -> None:
         raise NotImplementedError
@@ -35,7 +59,7 @@ class Machine:
         raise NotImplementedError
 
     def start_process(self, *words: object) -> subprocess.Popen[bytes]:
-        with open(self.run_directory / "logs" / f"{self.name}.log", "a") as log:
+        with open(self.host_directory / "logs" / f"{self.name}.log", "a") as log:
             return subprocess.Popen(list(map(str, words)), stdin=subprocess.DEVNULL, stdout=log, stderr=log,
                                     cwd=self.disk)
 
@@ -55,11 +79,13 @@ class Machine:
     def erase_disk(self) -> None:
         shutil.rmtree(self.disk)
         self.install_files()
+        sync_tree(self.disk)
 
     def save_image(self) -> None:
         self.send_signal(signal.SIGSTOP)
         shutil.copytree(self.disk, self.image)
         self.send_signal(signal.SIGCONT)
+        sync_tree(self.image)
 
     def restore_image(self) -> None:
         shutil.rmtree(self.disk)
@@ -67,14 +93,14 @@ class Machine:
 
 
 class SiteMachine(Machine):
-    def __init__(self, name: str, index: int, program: Path, run_directory: Path) -> None:
-        super().__init__(name, FIRST_SITE_PORT + index, program, run_directory)
+    def __init__(self, name: str, index: int, host: str, paths: RunPaths) -> None:
+        super().__init__(name, FIRST_SITE_PORT + index, host, paths)
 
     def install_files(self) -> None:
         shutil.copytree(self.run_directory / "deployment/sites" / self.name, self.disk)
 
     def start_programs(self) -> None:
-        lease_path = self.run_directory / "leases" / self.name
+        lease_path = self.host_directory / "leases" / self.name
         options = [] if lease_path.exists() else ["--last-epoch", "0"]
         self.processes = [self.start_process(f"{self.program}-controller", "--config", "controller.toml",
                                              "--lease-trace", lease_path, *options)]
@@ -83,9 +109,9 @@ class SiteMachine(Machine):
 class HistorianMachine(Machine):
     """A historian on SQLite, and a `watch` that can open only this machine's store."""
 
-    def __init__(self, index: int, program: Path, run_directory: Path) -> None:
+    def __init__(self, index: int, host: str, paths: RunPaths) -> None:
         self.index = index
-        super().__init__(f"historian-{index + 1}", HISTORIAN_PORTS[index], program, run_directory)
+        super().__init__(f"historian-{index + 1}", HISTORIAN_PORTS[index], host, paths)
 
     def install_files(self) -> None:
         """The accounts are left out, since the manual says that they come from the historians."""
@@ -99,7 +125,10 @@ class HistorianMachine(Machine):
     def start_programs(self) -> None:
         self.processes = [
             self.start_process(f"{self.program}-historian", "--config", self.disk / CONFIG_NAMES[0]),
-            self.start_process(self.program, "watch", "deployment", "--port", WATCH_PORTS[self.index])]
+            self.start_process(self.program, "watch", "deployment", "--bind", self.host,
+                               "--port", WATCH_PORTS[self.index],
+                               "--tls-cert", self.run_directory / CERTIFICATE_NAME,
+                               "--tls-key", self.run_directory / PRIVATE_KEY_NAME)]
 
     def make_query_command(self, statements: list[str]) -> list[str]:
         return ["sqlite3", "-readonly", "-csv", str(self.disk / "historian.sqlite"), "BEGIN", *statements]
@@ -117,7 +146,7 @@ class HistorianMachine(Machine):
 
 
 class PostgresHistorianMachine(HistorianMachine):
-    """The same with a PostgreSQL server, which listens only in the run's network namespace."""
+    """The same with a PostgreSQL server, which listens only on the loopback interface."""
 
     URI = f"postgresql://postgres@127.0.0.1:{POSTGRES_PORT}/postgres"
     database: subprocess.Popen[bytes] | None = None

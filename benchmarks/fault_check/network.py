@@ -1,8 +1,10 @@
-"""Packet loss and partitions between the programs, by nftables in the run's private network namespace."""
+"""Packet loss and partitions between the programs, by nftables on each host's incoming datagrams."""
 
+import contextlib
+import socket
 import subprocess
+import time
 
-HOST = "127.0.0.1"
 HISTORIAN_PORTS = (7400, 7399)
 WATCH_PORTS = (8080, 8081)
 FIRST_SITE_PORT, FIRST_PLC_PORT = 7401, 12000
@@ -10,6 +12,7 @@ SITE_PORTS = f"{FIRST_SITE_PORT}-{FIRST_PLC_PORT - 1}"
 # Operators' programs send from ephemeral ports, so a historian that is cut off still answers them.
 PROGRAM_PORTS = f"{min(HISTORIAN_PORTS)}-{FIRST_PLC_PORT - 1}"
 RADIO_LOSS_PERCENT, BACKHAUL_LOSS_PERCENT = 22, 5
+START_TIMEOUT_S = 300
 
 
 def apply_rules(rules: str) -> None:
@@ -21,6 +24,14 @@ def create_network() -> None:
     if links.stdout:
         raise RuntimeError("expected a new network namespace, but an interface is up")
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+
+
+def remove_rules() -> None:
+    apply_rules("add table ip faults\ndelete table ip faults\n")
+
+
+def install_rules() -> None:
+    remove_rules()
     apply_rules(f"""table ip faults {{
         set cut_off {{ type inet_service; }}
         counter lost {{}}
@@ -29,6 +40,7 @@ def create_network() -> None:
         chain input {{
             type filter hook input priority 0;
             meta l4proto != udp accept
+            udp sport != {PROGRAM_PORTS} udp dport != {PROGRAM_PORTS} accept
             udp sport @cut_off udp dport {PROGRAM_PORTS} drop
             udp dport @cut_off udp sport {PROGRAM_PORTS} drop
             udp sport {SITE_PORTS} udp dport {SITE_PORTS} goto radio
@@ -49,6 +61,15 @@ def set_radio_loss(percent: int) -> None:
 def set_cut_off(ports: list[int], is_cut_off: bool) -> None:
     verb = "add" if is_cut_off else "delete"
     apply_rules(f"{verb} element ip faults cut_off {{ {', '.join(map(str, ports))} }}\n")
+
+
+def wait_for_listener(host: str, port: int) -> None:
+    deadline = time.monotonic() + START_TIMEOUT_S
+    while time.monotonic() < deadline:
+        with contextlib.suppress(OSError), socket.create_connection((host, port), 1):
+            return
+        time.sleep(0.05)
+    raise RuntimeError(f"nothing listens on {host}:{port} after {START_TIMEOUT_S} s; see that host's logs")
 
 
 def read_datagram_count(counter: str) -> int:

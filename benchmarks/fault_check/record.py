@@ -4,6 +4,7 @@ import csv
 import json
 import struct
 from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cache
 from pathlib import Path
@@ -14,6 +15,7 @@ from run_files import LeaseChange, Run
 from scenario import Scenario
 
 from .history import Event, read_history
+from .layout import read_settings
 
 # Each period of a rehearsal's plant starts this long before the controllers read their PLCs. Its trace counts
 # `data_age_ms` from that start, and P1 counts from the reading.
@@ -83,16 +85,19 @@ def apply_snapshot(rows: dict[Key, Row], snapshot: Event) -> None:
     rows.update((row.key, row) for row in map(parse_row, snapshot["added"]))
 
 
-def read_leases(path: Path, names: list[str], origin_ms: int) -> list[LeaseChange]:
-    with open(path, newline="") as file:
-        rows = [row for row in csv.DictReader(file) if row["flow_mlps"] and row["parent"] != NO_PARENT]
+def read_leases(paths: Iterable[Path], names: list[str], origin_ms: int) -> list[LeaseChange]:
+    rows = [row for path in paths for row in csv.DictReader(path.read_text().splitlines())
+            if row["flow_mlps"] and row["parent"] != NO_PARENT]
     return sorted((LeaseChange(int(row["time_ms"]) - origin_ms, names[int(row["parent"] or row["site"])],
                                names[int(row["site"])] if row["parent"] else "", int(row["flow_mlps"]) / 1000)
                    for row in rows), key=lambda change: change.time_ms)
 
 
 def read_record(directory: Path, duration_ms: int) -> Record:
-    events = read_history(directory / "history.jsonl")
+    events = read_history(directory.glob("hosts/*/history.jsonl"))
+    if missing_hosts := set(read_settings(directory).list_hosts()) - {
+            event["host"] for event in events["datagrams"]}:
+        raise ValueError(f"{directory}/hosts lacks the complete history of {sorted(missing_hosts)}")
     stores: dict[str, dict[Key, Row]] = defaultdict(dict)
     for snapshot in events["store"]:
         apply_snapshot(stores[snapshot["machine"]], snapshot)
@@ -100,7 +105,7 @@ def read_record(directory: Path, duration_ms: int) -> Record:
     run = Run([directory / "plant"], Findings(), origin_ms, duration_ms)
     run.set_actuations([row._replace(data_age_ms=max(row.data_age_ms - PLANT_LEAD_MS, 0))
                         for row in run.actuations])
-    leases = read_leases(directory / "leases.csv", events["storm"][0]["sites"], origin_ms)
+    leases = read_leases(directory.glob("hosts/*/leases.csv"), events["storm"][0]["sites"], origin_ms)
     run.set_leases([change for change in leases if not change.branch],
                    [change for change in leases if change.branch])
     return Record(events, stores, Scenario(directory / "city/storm.toml"), run, origin_ms)

@@ -1,7 +1,6 @@
 """Applies every rule to a record, and prints the verdict beside the saving and the clients' delays."""
 
 import json
-import statistics
 from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
@@ -13,6 +12,7 @@ from .defects import DEFECTS, copy_record
 from .faults import STORM_MIN
 from .history import MINUTE_MS
 from .record import Record, read_record
+from .timing import list_faults, print_timing
 
 Check = Callable[[Record, Findings], None]
 CHECKS: list[Check] = [
@@ -37,18 +37,15 @@ def print_saving(record: Record, directory: Path) -> None:
 
 def print_service(record: Record) -> None:
     events = record.events
-    datagrams = events["datagrams"][0]
-    print(f"sites' datagrams: {datagrams['lost_count']} lost, {datagrams['delivered_count']} delivered")
-    for fault in sorted(events["fault"], key=lambda fault: int(fault["start_ms"])):
+    print("sites' datagrams: {} lost, {} delivered".format(*(
+        sum(event[key] for event in events["datagrams"]) for key in ("lost_count", "delivered_count"))))
+    for fault in list_faults(record):
         start_min, end_min = ((fault[key] - record.origin_ms) / MINUTE_MS for key in ("start_ms", "time_ms"))
         names = fault["machines"]
         print(f"minutes {start_min:.0f} to {end_min:.0f}: {fault['action']}",
               names[0] if len(names) == 1 else f"{len(names)} sites")
     print("orders:", dict(Counter(f"{order['action']} {order['state']}" for order in events["order"])))
     print("pages:", dict(Counter(state.get("phase", state["status"]) for state in events["state"])))
-    delays_s = [(order["time_ms"] - order["sent_ms"]) / 1000
-                for order in client_rules.list_orders(record, "lockout", "acknowledged")] or [0]
-    print(f"lockouts acknowledged after {statistics.median(delays_s):.0f} s (median), {max(delays_s):.0f} s")
 
 
 def count_planted_violations(record: Record, rule: str, check: Check) -> int:
@@ -68,6 +65,7 @@ def print_verdict(directory: Path) -> bool:
         checks_by_rule = dict.fromkeys(findings.checked_counts, check) | checks_by_rule
     print_saving(record, directory)
     print_service(record)
+    print_timing(record)
     print(findings.format_report(), flush=True)
     undetected_rules = [rule for rule in DEFECTS if rule not in checks_by_rule or count_planted_violations(
         record, rule, checks_by_rule[rule]) <= findings.violation_counts[rule]]
