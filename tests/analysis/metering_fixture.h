@@ -81,6 +81,10 @@ class Metering : public testing::Test {
       const bool may_follow_stop = stop_detector.add_sample(
           now_s * 1000, is_stopped ? std::optional(PlcFault{PlcError::kStoppedClock}) : std::nullopt, {});
       if (is_stopped) {
+        const Sample missing{.time_ms = (now_s + clock_error_s) * 1000, .has_readings = false};
+        log.handle_sample(missing);
+        logger.add_missing_sample(missing.time_ms, log);
+        log.commit();
         continue;
       }
       const double total_m3 = script(static_cast<double>(now_s)) * point.scale + point.offset.value_or(0);

@@ -44,6 +44,37 @@ TEST_F(SpillWitness, ASpillLastsBesideAMeterWithoutNumbersUntilTheLevelFalls) {
   EXPECT_FALSE(has_spill_alarm(2500) || get_doubts(2500).has_unresolved_spill);
 }
 
+TEST_F(SpillWitness, AStopOfThePlcThatEndsWithARestartIsUnknown) {
+  const Script count = make_steps({{0, kInitialLitres}});
+  stop_script = make_steps({{0, 0}, {930, 1}, {1480, 0}});
+  run_boot(count, 1480);
+  now_s += 20;
+  run_boot(count, 2000);
+  expect_unknown(930, 1480);
+  EXPECT_TRUE(ledger.has_unknown_volume);
+  EXPECT_FALSE(ledger.state.has_failed);
+}
+
+TEST_F(SpillWitness, AMissingLevelThatEndsWithARestartIsUnknown) {
+  const Script count = make_steps({{0, kInitialLitres}});
+  depth_script = make_steps({{0, 1}, {930, NAN}, {2380, 1}});
+  run_boot(count, 2380);
+  now_s += 20;
+  run_boot(count, 3000);
+  expect_unknown(930, 2380);
+  EXPECT_FALSE(ledger.state.has_failed);
+}
+
+TEST_F(SpillWitness, ARestartAfterTheEndOfAnOutageIsExact) {
+  const Script count = make_steps({{0, kInitialLitres}});
+  stop_script = make_steps({{0, 0}, {930, 1}, {1200, 0}});
+  run_boot(count, 1480);
+  now_s += 20;
+  run_boot(count, 2000);
+  ASSERT_EQ(find_spills().unknown_intervals.size(), 1);
+  EXPECT_LE(find_spills().unknown_intervals[0].end_ms, 1'200'000);
+}
+
 TEST(SpillSummary, RowsThatCountAsOneDischargeKeepTheWeatherOfEach) {
   const auto count_by_weather = [](std::optional<bool> is_first_dry, std::optional<bool> is_second_dry) {
     OutfallSpills outfall;
@@ -186,6 +217,10 @@ class RandomFaults : public SpillWitness {
         run_boot(script, fault.start_s, leads_s_.back());
         now_s = fault.end_s;
         leads_s_.push_back(random_() % 2 == 0 ? 0 : draw_s(-now_s, 400'000));
+      } else if (fault.failure != Failure::kFrozenMeter && random_() % 2 == 0) {  // A power cycle repairs it.
+        run_boot(script, fault.end_s - 20, leads_s_.back());
+        now_s = fault.end_s;
+        leads_s_.push_back(leads_s_.back());
       }
     }
     run_boot(script, kEndS, leads_s_.back());

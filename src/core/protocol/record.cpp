@@ -85,7 +85,7 @@ const char* get_detail_name(RecordKind kind, uint8_t detail) {
       return find_name(std::array{"unlocked", "locked_out", "unlocked", "locked_out"},
                        detail <= kLastLockedDetail ? std::min(detail, kFirstLockedDetail) : detail);
     case RecordKind::kMeter:
-      return find_name(std::array{"identity", "good", "fault"}, detail);
+      return find_name(std::array{"identity", "good", "fault", "unobserved"}, detail);
     case RecordKind::kRain:
       return find_name(std::array{"complete", "partial", "no_reading"}, detail);
     case RecordKind::kPermit:

@@ -69,6 +69,9 @@ enum class MeterReport : uint8_t {
   kIdentity,  // Precedes a boot's first reading. value: MeterConfig::id. amount: the raw count in ml.
   kGood,      // Precedes it too, and the first after a fault or a reset. value: the reset counter, or -1.
   kFault,     // The device's fault bit is set.
+  // Until the next reading, nothing shows that the meter would count a spill. That reading says so itself,
+  // unless it is of a later boot.
+  kUnobserved,
 };
 enum class OperatingMode : uint8_t { kMesh, kLocal, kFallback, kSafety, kOverride, kLockout, kShadow };
 enum class AlarmCode : uint8_t {

@@ -70,11 +70,28 @@ bool MeterLogger::add_sample(const Sample& site_sample, int64_t final_ms, LevelE
       tracker_.has_pending_samples()) {
     log_reading(tracker_.get_confirmed(), get_ongoing_phase(), log);
   }
+  if (is_at_crest_ || has_unlogged_stop_) {
+    report_unobserved(now_ms_, log);
+  }
   missing_count_ =
       tracker_.get_last_continuous_ms() == now_ms_ ? 0 : std::min(missing_count_, kMaxBlipSampleCount) + 1;
   assess_spill(level);
   return (has_new_doubt && reports_outages()) ||
          (last_move_ms_ - previous_move_ms > kIdleReadingPeriodMs && last_move_ms_ < now_ms_);
+}
+
+// A shorter gap is followed by no reading, which would leave the report standing.
+void MeterLogger::add_missing_sample(int64_t time_ms, EventLog& log) {
+  if (time_ms - now_ms_ >= kMaxObservedGapMs) {
+    report_unobserved(time_ms, log);
+  }
+}
+
+// The boot may not see the end of this state, and the next one knows nothing of it.
+void MeterLogger::report_unobserved(int64_t time_ms, EventLog& log) {
+  if (reports_outages() && !has_logged_unobserved_ && !has_final_reading_) {
+    has_logged_unobserved_ = log_report(time_ms, MeterReport::kUnobserved, 0, tracker_.get_config().zero_ml, log);
+  }
 }
 
 // Water from before the level was lost may show as late as the meter's refresh.
@@ -126,14 +143,14 @@ MeterReading MeterLogger::check_quality(const Sample& site_sample, EventLog& log
   tracker_.restart_count();
   has_device_event_ = true;
   if (quality.has_fault && !has_logged_fault_ && !has_final_reading_) {
-    has_logged_fault_ = log_report(MeterReport::kFault, 0, tracker_.get_config().zero_ml, log);
+    has_logged_fault_ = log_report(now_ms_, MeterReport::kFault, 0, tracker_.get_config().zero_ml, log);
   }
   return {now_ms_, kNoReadingMl};
 }
 
-bool MeterLogger::log_report(MeterReport report, float value, int64_t reading_ml, EventLog& log) const {
+bool MeterLogger::log_report(int64_t time_ms, MeterReport report, float value, int64_t reading_ml, EventLog& log) const {
   return append_reading({{},
-                         now_ms_,
+                         time_ms,
                          RecordKind::kMeter,
                          static_cast<uint8_t>(report),
                          totaliser_index_,
@@ -145,9 +162,9 @@ bool MeterLogger::log_report(MeterReport report, float value, int64_t reading_ml
 bool MeterLogger::log_description(int64_t reading_ml, EventLog& log) {
   const MeterConfig& config = tracker_.get_config();
   needs_description_ =
-      !log_report(MeterReport::kGood, config.has_reset_counter ? static_cast<float>(reset_count_) : -1,
+      !log_report(now_ms_, MeterReport::kGood, config.has_reset_counter ? static_cast<float>(reset_count_) : -1,
                   reading_ml, log) ||
-      (!has_logged_ && !log_report(MeterReport::kIdentity, static_cast<float>(config.id), reading_ml, log));
+      (!has_logged_ && !log_report(now_ms_, MeterReport::kIdentity, static_cast<float>(config.id), reading_ml, log));
   has_logged_fault_ = false;
   return !needs_description_;
 }
@@ -345,6 +362,7 @@ bool MeterLogger::log_reading(MeterReading reading, SpillPhase phase, EventLog& 
     return false;
   }
   has_logged_ = true;
+  has_logged_unobserved_ = false;
   has_unlogged_stop_ &= !ends_outage;
   unread_ms_ = reading.time_ms >= unread_ms_ ? INT64_MAX : unread_ms_;
   unlogged_flags_ = 0;

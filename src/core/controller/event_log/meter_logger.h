@@ -21,6 +21,9 @@ class MeterLogger {
   // doubt.
   bool add_sample(const Sample& site_sample, int64_t final_ms, LevelEvidence level, EventLog& log);
 
+  // For each attempt that a failed PLC leaves without a sample.
+  void add_missing_sample(int64_t time_ms, EventLog& log);
+
   uint16_t get_totaliser_index() const { return totaliser_index_; }
   // These three are as of the last sample. The outfall spills by its count, or by its level if the meter has
   // failed.
@@ -48,7 +51,8 @@ class MeterLogger {
   }
   int64_t compute_stop_delay_ms() const;
   MeterReading check_quality(const Sample& site_sample, EventLog& log);
-  bool log_report(MeterReport report, float value, int64_t reading_ml, EventLog& log) const;
+  bool log_report(int64_t time_ms, MeterReport report, float value, int64_t reading_ml, EventLog& log) const;
+  void report_unobserved(int64_t time_ms, EventLog& log);
   bool log_description(int64_t reading_ml, EventLog& log);
   void update_alarm(int64_t time_ms, bool is_healthy, EventLog& log);
   bool has_recent_rise() const { return now_ms_ - tracker_.get_last_rise_ms() < compute_stop_delay_ms(); }
@@ -77,6 +81,7 @@ class MeterLogger {
   bool has_logged_ : 1 = false;         // In this boot.
   bool has_unlogged_jump_ : 1 = false;  // The next record must not be taken for a continuation of the last.
   bool has_final_reading_ : 1 = false;
+  bool has_logged_unobserved_ : 1 = false;  // Since the last reading.
   uint16_t totaliser_index_;            // Ideal meters share one MeterConfig.
   uint16_t reset_count_ = 0;            // Of the last sample.
   bool has_logged_fault_ : 1 = false;   // Since the last MeterReport::kGood.

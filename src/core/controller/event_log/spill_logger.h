@@ -30,6 +30,13 @@ class SpillLogger {
     return false;
   }
 
+  // For each attempt that a failed PLC leaves without a sample. The caller commits.
+  void add_missing_sample(int64_t time_ms, EventLog& log) {
+    for (MeterLogger& meter : state_.meters) {
+      meter.add_missing_sample(time_ms, log);
+    }
+  }
+
   // The site's calibrated level, for the next call of observe(); NaN if the reading is implausible.
   void set_depth(float depth_m) { depth_m_ = depth_m; }
 

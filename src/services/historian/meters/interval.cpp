@@ -89,7 +89,7 @@ bool can_miss_water(const MeterState& previous, const MeterRecord& next, int64_t
   // Readings from before the report of missing numbers may still be logged after it.
   const bool ends_unread_time =
       previous.is_unread() && (is_new_boot(previous, next) || time_ms >= previous.unread_ms);
-  return ends_silence || ends_unread_time || follows_device_event(previous) || previous.is_stalled ||
+  return ends_silence || ends_unread_time || previous.ends_unobserved_boot(record) || follows_device_event(previous) || previous.is_stalled ||
          has_flag(record, ReadingFlag::kIsStalled) || has_flag(record, ReadingFlag::kCanHideWrap) ||
          SpillPhase{record.detail} == SpillPhase::kAtCrest ||
          (SpillPhase{record.detail} != SpillPhase::kWrap && can_hide_fall(previous, next, step_ml));
@@ -114,6 +114,8 @@ MeterState add_report(MeterState state, const Record& record) {
   } else if (MeterReport{record.detail} == MeterReport::kFault) {
     state.has_device_fault = true;
     state.unread_ms = record.time_ms;
+  } else if (MeterReport{record.detail} == MeterReport::kUnobserved) {
+    state.unread_ms = state.is_unread() ? state.unread_ms : MeterState::kUnobservedMs;
   } else {
     const bool has_counter = value >= 0 && state.reset_count >= 0;
     const DeviceEvidence evidence = has_counter && value != state.reset_count ? DeviceEvidence::kReset
@@ -182,7 +184,7 @@ MeterState advance_state(MeterState state, const MeterRecord& next) {
           .epoch = record.key.epoch,
           .meter_id = get_meter_id(state, next),
           .has_risen = step_ml == 0 ? state.has_risen : stored_ml != kUnknownVolume,
-          .has_failed = state.has_failed || shows_meter_fault(record, stored_ml),
+          .has_failed = state.has_failed || shows_meter_fault(state, record, stored_ml),
           .is_stalled = !is_level_reading(record) && reading_ml == state.reading_ml &&
                         (state.is_stalled || has_flag(record, ReadingFlag::kIsStalled)),
           .is_level_only = is_level_reading(record),

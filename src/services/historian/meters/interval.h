@@ -67,6 +67,8 @@ struct MeterRecord {
 
 // What a meter's records so far say of its next interval.
 struct MeterState {
+  static constexpr int64_t kUnobservedMs = -2;
+
   // These four are of the last reading. Commissioning sets the count to 0, and epochs start at 1.
   int64_t reading_ml = 0;
   int64_t time_ms = 0;
@@ -77,7 +79,8 @@ struct MeterState {
   bool is_stalled = false;     // It has not moved since its site found it not to be counting.
   bool has_log_gap = false;    // Records of the last reading's boot are missing after it.
   bool is_level_only = false;  // See is_level_reading.
-  // When its site reported that it gives no number. Negative if it has given one since.
+  // When its site reported that it gives no number. Negative if it has given one since, and then
+  // kUnobservedMs if a MeterReport::kUnobserved has followed the last reading.
   int64_t unread_ms = -1;
   int32_t next_meter_id = 0;  // Logged for the next reading, or 0.
   int32_t reset_count = -1;   // Negative without a reset counter.
@@ -86,6 +89,9 @@ struct MeterState {
 
   bool has_reading() const { return epoch != 0 || reading_ml != 0; }
   bool is_unread() const { return unread_ms >= 0; }
+  bool ends_unobserved_boot(const Record& reading) const {
+    return unread_ms == kUnobservedMs && reading.key.epoch != epoch;
+  }
 };
 
 // The change of the count at an overflow record, other than by a wrap.
@@ -95,10 +101,11 @@ int64_t classify_interval(const MeterState& previous, const MeterRecord& next);
 // The state after `next`, which may be an alarm or a report.
 MeterState advance_state(MeterState state, const MeterRecord& next);
 
-// Whether a lower bound at `reading` has a cause other than the level, and so calls for an inspection.
-constexpr bool shows_meter_fault(const Record& reading, int64_t stored_ml) {
-  return is_lower_bound(stored_ml) && !is_level_reading(reading) &&
-         SpillPhase{reading.detail} != SpillPhase::kAtCrest;
+// Whether a lower bound at `reading` has a cause other than the level or the PLC, and so calls for an inspection.
+inline bool shows_meter_fault(const MeterState& previous, const Record& reading, int64_t stored_ml) {
+  const bool lacked_witness = SpillPhase{reading.detail} == SpillPhase::kAtCrest ||
+      (previous.ends_unobserved_boot(reading) && stored_ml == encode_lower_bound(compute_step_ml(previous, reading)));
+  return is_lower_bound(stored_ml) && !is_level_reading(reading) && !lacked_witness;
 }
 
 }  // namespace stormmesh

@@ -23,7 +23,7 @@ void MeterLedger::add_interval(const MeterState& previous, const Record& reading
   suspect_ml = std::min(suspect_ml + get_suspect_volume_ml(stored_ml), kMaxReadingMl);
   volume_key = stored_ml != 0 ? pack_key(reading.key) : volume_key;
   has_unknown_volume |= is_lower_bound(stored_ml);
-  fault_time_ms = shows_meter_fault(reading, stored_ml) ? reading.time_ms : fault_time_ms;
+  fault_time_ms = shows_meter_fault(previous, reading, stored_ml) ? reading.time_ms : fault_time_ms;
   const int64_t end_ms = get_reading_time_ms(reading);
   if (SpillPhase{reading.detail} == SpillPhase::kOverCrest && reading.key.epoch == previous.epoch &&
       end_ms > previous.time_ms && covers_interval(reading, end_ms - previous.time_ms)) {
