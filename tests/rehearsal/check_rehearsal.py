@@ -25,6 +25,10 @@ def read_rows(path: Path) -> list[Row]:
         return list(csv.DictReader(file))
 
 
+def get_record_key(row: Row) -> tuple[int, int]:
+    return int(row["epoch"]), int(row["sequence"])
+
+
 class Rehearsal:
     def __init__(self, deployment: Path, plant: Path, sites: Path, records: Path, leases: Path) -> None:
         self.actuations = read_rows(plant / "trace/actuations.csv")
@@ -65,8 +69,15 @@ class Rehearsal:
     def check_conservation(self) -> Iterator[str]:
         water = self.water
         readings = [row for row in self.records if row["kind"] == "overflow"]
-        # A plant that is late or has finished holds its levels, so a count may stand still above the crest.
-        # That interval is logged as unknown, and the known volumes alone must balance.
+        # After the storm the plant holds its last levels, so a count may stand still above the crest. That
+        # interval is unknown. No earlier one may be, and the known volumes alone must balance.
+        last_rise_keys: dict[str, tuple[int, int]] = {}
+        for row in sorted(readings, key=get_record_key):
+            if row["volume_ml"] not in ("", "0"):
+                last_rise_keys[row["site"]] = get_record_key(row)
+        for row in readings:
+            if not row["volume_ml"] and get_record_key(row) <= last_rise_keys.get(row["site"], (0, 0)):
+                yield f"unknown volume at {row}"
         logged_ml = sum(int(row["volume_ml"] or 0) for row in readings)
         imbalance_ml = (water["inflow_ml"] + water["initial_storage_ml"] - water["final_storage_ml"]
                         - water["treated_ml"] - water["other_outflow_ml"] - logged_ml)

@@ -377,8 +377,11 @@ const TimedSample& PlcIo::poll_sample(int64_t wall_ms) {
     read_duration_ms_ = received_ms_ - start_ms;
     read_fault_ = refusal_;
   }
+  // The PLC may have read its clock at any time of a delayed response, so the next sample decides.
+  const bool is_clock_undated = sample_.sample.has_readings && has_plc_clock_ &&
+                                header_received_ms_ - time_ms > kMeterConfirmation.count() / 2;
   sample_.sample.may_follow_stop =
-      stop_detector_.add_sample(time_ms, sample_.sample.has_readings ? std::nullopt : read_fault_,
+      !is_clock_undated && stop_detector_.add_sample(time_ms, sample_.sample.has_readings ? std::nullopt : read_fault_,
                                 has_plc_clock_ ? plc_clock_ms_ : std::nullopt);
   return sample_;
 }
