@@ -620,6 +620,7 @@ overtaken starts with a status line that names its successor.
 - [spill-witnesses](spill-witnesses.md): No evidence read as no spill.
 - [undated-water](undated-water.md): An outage counted as discharge.
 - [restart-hides-a-plc-stop](restart-hides-a-plc-stop.md): A PLC's STOP that ends with a restart reads as "no spill, complete".
+- [delayed-response-read-as-a-stop](delayed-response-read-as-a-stop.md): A Modbus response that came a minute late made an interval unknown.
 - [weather-of-merged-spills](weather-of-merged-spills.md): The return dropped a dry-weather spill that spills.csv listed.
 - [false-lead-of-an-ended-boot](false-lead-of-an-ended-boot.md): A historian's wrong clock moved a spill for good.
 

@@ -23,7 +23,6 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | VS3 | open | script; [offline-removal-of-the-newer-store](offline-removal-of-the-newer-store.md) |
 | VS5 | open | script; [removal-loses-levels](removal-loses-levels.md) |
 | VS4 | open | script; [restore-at-an-upgrade-revises-volumes](restore-at-an-upgrade-revises-volumes.md) |
-| VR5 | open | script; [restart-hides-a-plc-stop](restart-hides-a-plc-stop.md) |
 | CT4 | open | `test_known_harm` |
 | CT23 | open | `test_known_harm_of_an_island` |
 | CT10 | open | `throttled-tank-spills` |
@@ -104,7 +103,8 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | R3 | partly fixed | [undated-water](undated-water.md); left: simulated runs count from 1 L/s |
 | PG2 | partly fixed | [undated-water](undated-water.md); left: the period is `provisional`, and still `complete` |
 | CN3, CN5, CN8, CN9, CN10, CN14, CN15, CN18, TL9, TT2 | fixed | [spill-witnesses](spill-witnesses.md) |
-| CN2 | partly fixed | [spill-witnesses](spill-witnesses.md); left: VR5 |
+| CN2, VR5 | fixed | [spill-witnesses](spill-witnesses.md), [restart-hides-a-plc-stop](restart-hides-a-plc-stop.md) |
+| a delayed response read as a STOP | fixed | [delayed-response-read-as-a-stop](delayed-response-read-as-a-stop.md) |
 | TL12 | partly fixed | [spill-witnesses](spill-witnesses.md); left: a radio outage |
 | CN13 | fixed | [rain-blips](rain-blips.md) |
 | PG3, PG5, PG6, PG10, PG12, PG16 | fixed | [return-page-statements](return-page-statements.md) |

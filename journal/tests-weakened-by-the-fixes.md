@@ -24,11 +24,4 @@ The mock PLC of the scripts for SF3 and SF6 reads 0.1 m downstream, which is now
 
 ## The rehearsal's check of P3
 
-`check_rehearsal.py` rejected an unknown interval before a site's last rise. That failed once in the sanitized
-build, on a machine with a load of about 120, at three sites in the same storm, while the known volumes balanced to
-the millilitre. The likely cause is a real-time plant that ran late and held its counts above the crest. It was
-inferred and not traced. The rule is removed and the exact balance stays.
-
-This is weaker: a site that logs a false unknown interval and loses no water now passes. No second reader has checked
-the change. To do: stop the plant during the storm to confirm the cause, then accept an unknown interval only where
-the plant's trace shows that it was late.
+`check_rehearsal.py` stopped rejecting an unknown interval before a site's last rise, after one failure on a loaded machine. The rule is back unchanged: the failure was [a bug of the controller](delayed-response-read-as-a-stop.md).

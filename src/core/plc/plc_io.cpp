@@ -381,7 +381,8 @@ const TimedSample& PlcIo::poll_sample(int64_t wall_ms) {
   const bool is_clock_undated = sample_.sample.has_readings && has_plc_clock_ &&
                                 header_received_ms_ - time_ms > kMeterConfirmation.count() / 2;
   sample_.sample.may_follow_stop =
-      !is_clock_undated && stop_detector_.add_sample(time_ms, sample_.sample.has_readings ? std::nullopt : read_fault_,
+      !is_clock_undated &&
+      stop_detector_.add_sample(time_ms, sample_.sample.has_readings ? std::nullopt : read_fault_,
                                 has_plc_clock_ ? plc_clock_ms_ : std::nullopt);
   return sample_;
 }

@@ -90,7 +90,8 @@ void MeterLogger::add_missing_sample(int64_t time_ms, EventLog& log) {
 // The boot may not see the end of this state, and the next one knows nothing of it.
 void MeterLogger::report_unobserved(int64_t time_ms, EventLog& log) {
   if (reports_outages() && !has_logged_unobserved_ && !has_final_reading_) {
-    has_logged_unobserved_ = log_report(time_ms, MeterReport::kUnobserved, 0, tracker_.get_config().zero_ml, log);
+    has_logged_unobserved_ =
+        log_report(time_ms, MeterReport::kUnobserved, 0, tracker_.get_config().zero_ml, log);
   }
 }
 
@@ -148,7 +149,8 @@ MeterReading MeterLogger::check_quality(const Sample& site_sample, EventLog& log
   return {now_ms_, kNoReadingMl};
 }
 
-bool MeterLogger::log_report(int64_t time_ms, MeterReport report, float value, int64_t reading_ml, EventLog& log) const {
+bool MeterLogger::log_report(int64_t time_ms, MeterReport report, float value, int64_t reading_ml,
+                             EventLog& log) const {
   return append_reading({{},
                          time_ms,
                          RecordKind::kMeter,
@@ -162,9 +164,10 @@ bool MeterLogger::log_report(int64_t time_ms, MeterReport report, float value, i
 bool MeterLogger::log_description(int64_t reading_ml, EventLog& log) {
   const MeterConfig& config = tracker_.get_config();
   needs_description_ =
-      !log_report(now_ms_, MeterReport::kGood, config.has_reset_counter ? static_cast<float>(reset_count_) : -1,
-                  reading_ml, log) ||
-      (!has_logged_ && !log_report(now_ms_, MeterReport::kIdentity, static_cast<float>(config.id), reading_ml, log));
+      !log_report(now_ms_, MeterReport::kGood,
+                  config.has_reset_counter ? static_cast<float>(reset_count_) : -1, reading_ml, log) ||
+      (!has_logged_ &&
+       !log_report(now_ms_, MeterReport::kIdentity, static_cast<float>(config.id), reading_ml, log));
   has_logged_fault_ = false;
   return !needs_description_;
 }

@@ -82,12 +82,12 @@ class MeterLogger {
   bool has_unlogged_jump_ : 1 = false;  // The next record must not be taken for a continuation of the last.
   bool has_final_reading_ : 1 = false;
   bool has_logged_unobserved_ : 1 = false;  // Since the last reading.
-  uint16_t totaliser_index_;            // Ideal meters share one MeterConfig.
-  uint16_t reset_count_ = 0;            // Of the last sample.
-  bool has_logged_fault_ : 1 = false;   // Since the last MeterReport::kGood.
-  bool has_device_event_ : 1 = false;   // A fault or a reset since the last confirmed reading.
-  bool needs_description_ : 1 = false;  // Before the next reading.
-  bool has_unlogged_stop_ : 1 = false;  // See Sample::may_follow_stop.
+  uint16_t totaliser_index_;                // Ideal meters share one MeterConfig.
+  uint16_t reset_count_ = 0;                // Of the last sample.
+  bool has_logged_fault_ : 1 = false;       // Since the last MeterReport::kGood.
+  bool has_device_event_ : 1 = false;       // A fault or a reset since the last confirmed reading.
+  bool needs_description_ : 1 = false;      // Before the next reading.
+  bool has_unlogged_stop_ : 1 = false;      // See Sample::may_follow_stop.
   bool is_spilling_ : 1 = false;
   bool is_unobserved_ : 1 = false;
   bool has_unresolved_spill_ : 1 = true;  // An earlier boot may have reported one.

@@ -89,9 +89,9 @@ bool can_miss_water(const MeterState& previous, const MeterRecord& next, int64_t
   // Readings from before the report of missing numbers may still be logged after it.
   const bool ends_unread_time =
       previous.is_unread() && (is_new_boot(previous, next) || time_ms >= previous.unread_ms);
-  return ends_silence || ends_unread_time || previous.ends_unobserved_boot(record) || follows_device_event(previous) || previous.is_stalled ||
-         has_flag(record, ReadingFlag::kIsStalled) || has_flag(record, ReadingFlag::kCanHideWrap) ||
-         SpillPhase{record.detail} == SpillPhase::kAtCrest ||
+  return ends_silence || ends_unread_time || previous.ends_unobserved_boot(record) ||
+         follows_device_event(previous) || previous.is_stalled || has_flag(record, ReadingFlag::kIsStalled) ||
+         has_flag(record, ReadingFlag::kCanHideWrap) || SpillPhase{record.detail} == SpillPhase::kAtCrest ||
          (SpillPhase{record.detail} != SpillPhase::kWrap && can_hide_fall(previous, next, step_ml));
 }
 

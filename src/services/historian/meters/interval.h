@@ -101,10 +101,12 @@ int64_t classify_interval(const MeterState& previous, const MeterRecord& next);
 // The state after `next`, which may be an alarm or a report.
 MeterState advance_state(MeterState state, const MeterRecord& next);
 
-// Whether a lower bound at `reading` has a cause other than the level or the PLC, and so calls for an inspection.
+// Whether a lower bound at `reading` has a cause other than the level or the PLC, and so calls for an
+// inspection.
 inline bool shows_meter_fault(const MeterState& previous, const Record& reading, int64_t stored_ml) {
   const bool lacked_witness = SpillPhase{reading.detail} == SpillPhase::kAtCrest ||
-      (previous.ends_unobserved_boot(reading) && stored_ml == encode_lower_bound(compute_step_ml(previous, reading)));
+                              (previous.ends_unobserved_boot(reading) &&
+                               stored_ml == encode_lower_bound(compute_step_ml(previous, reading)));
   return is_lower_bound(stored_ml) && !is_level_reading(reading) && !lacked_witness;
 }
 
