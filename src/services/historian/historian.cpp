@@ -83,6 +83,12 @@ class Historian::Implementation {
     return announced_epochs_;
   }
 
+  void commit_announced_epochs() {
+    if (announced_epochs_.has_changes()) {
+      await_announced_epochs().commit_changes();
+    }
+  }
+
   void store_received_items(int64_t now_ms, bool needs_heartbeat) {
     Archive& archive = await_archive();
     stored_items_.swap(received_items);
@@ -239,6 +245,7 @@ class Historian::Implementation {
 
   void begin_commit(int64_t now_ms, bool needs_heartbeat) {
     finish_commit(now_ms);
+    commit_announced_epochs();
     links.begin_commit();
     store_received_items(now_ms, needs_heartbeat);
   }
@@ -550,6 +557,7 @@ bool Historian::is_commit_urgent() const {
 
 void Historian::handle_tick(int64_t now_ms) {
   Implementation& state = *implementation_;
+  state.commit_announced_epochs();
   state.collector.handle_tick(now_ms);
   state.advance_replicas(now_ms);
   state.peers.handle_tick(now_ms);
@@ -690,10 +698,12 @@ std::optional<uint32_t> Historian::answer_epoch_request(int64_t now_ms, SiteInde
   const auto confirm_grant = [&](uint32_t upper_bound) {
     const bool is_reserved =
         upper_bound == 0 || state.replicator.reserve_granted_epoch(now_ms, site, upper_bound);
-    return is_reserved || boot_id == 0 ? std::optional(upper_bound) : std::nullopt;
+    return (is_reserved || boot_id == 0) && !announced_epochs.has_deferred_change(site)
+               ? std::optional(upper_bound)
+               : std::nullopt;
   };
   if (!needs_epoch) {
-    return epoch;
+    return announced_epochs.has_deferred_change(site) ? std::nullopt : std::optional(epoch);
   }
   // The first answer to this boot may have been lost.
   if (announced_epochs.is_newest_boot(site, boot_id) && announced_epochs.get_epoch(site) == epoch) {

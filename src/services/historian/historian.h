@@ -121,7 +121,8 @@ class Historian {
   // For the announcement of a running boot; see EpochRequest.
   void handle_site_boot(SiteIndex site, uint32_t epoch, int64_t boot_id);
   // The highest epoch that `site` is known to have used. With `needs_epoch`, an upper bound on all that it
-  // has used, which is repeated only for the same `boot_id` other than 0. Empty while unknown.
+  // has used, which is repeated only for the same `boot_id` other than 0. Empty while unknown, and while the
+  // site's boot waits for the next commit; see AnnouncedEpochs.
   std::optional<uint32_t> answer_epoch_request(int64_t now_ms, SiteIndex site, bool needs_epoch,
                                                int64_t boot_id = 0);
 

@@ -1,6 +1,12 @@
 #include "services/historian/ingest/announced_epochs.h"
 
 namespace stormmesh {
+namespace {
+
+// A lone boot is answered at once, while the boots of a whole city share one sync.
+constexpr size_t kMaxImmediateChangeCount = 4;
+
+}  // namespace
 
 AnnouncedEpochs::AnnouncedEpochs(Database& database) : database_(database) {
   for (Statement query(database, "SELECT site_id, epoch, boot_ms FROM announced_epochs"); query.step();) {
@@ -30,14 +36,32 @@ void AnnouncedEpochs::add_grant(SiteIndex site, uint32_t upper_bound, int64_t bo
 }
 
 void AnnouncedEpochs::store_boot(SiteIndex site, Boot boot) {
+  boots_[site] = boot;
+  deferred_sites_.insert(site);
+  // Without a `boot_id`, the repeat of a request would be another grant.
+  if (++change_count_ <= kMaxImmediateChangeCount || boot.boot_id == 0) {
+    store_deferred_changes();
+  }
+}
+
+void AnnouncedEpochs::commit_changes() {
+  change_count_ = 0;
+  if (!deferred_sites_.empty()) {
+    store_deferred_changes();
+  }
+}
+
+void AnnouncedEpochs::store_deferred_changes() {
   Transaction transaction(database_);
-  Statement(
+  Statement upsert(
       database_,
       "INSERT INTO announced_epochs VALUES(?1, ?2, ?3, ?4) ON CONFLICT(site_id) DO UPDATE SET epoch = ?2, "
-      "boot_ms = ?3, checksum = ?4")
-      .run_with_checksum(site, boot.epoch, boot.boot_id);
+      "boot_ms = ?3, checksum = ?4");
+  for (const SiteIndex site : deferred_sites_) {
+    upsert.run_with_checksum(site, boots_[site].epoch, boots_[site].boot_id);
+  }
   transaction.commit();
-  boots_[site] = boot;
+  deferred_sites_.clear();
 }
 
 }  // namespace stormmesh

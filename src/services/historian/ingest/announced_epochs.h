@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 
 #include "services/historian/store/database.h"
 
@@ -15,13 +16,18 @@ class AnnouncedEpochs {
 
   // 0 if the site has announced none.
   uint32_t get_epoch(SiteIndex site) const;
-  // Uses a transaction of its own. A second boot with one epoch counts as the next epoch, so the answer makes
-  // it boot again.
+  // A second boot with one epoch counts as the next epoch, so the answer makes it boot again. Only the first
+  // few changes after commit_changes get a transaction each. The others are deferred until its next call.
   void add_boot(SiteIndex site, uint32_t epoch, int64_t boot_id);
   // The same for the upper bound that a boot without a count is about to get, so that no clock repeats it.
   void add_grant(SiteIndex site, uint32_t upper_bound, int64_t boot_id);
   // Whether get_epoch is that of `boot_id`.
   bool is_newest_boot(SiteIndex site, int64_t boot_id) const;
+  // P2: such a site must get no answer. It repeats its request.
+  bool has_deferred_change(SiteIndex site) const { return deferred_sites_.contains(site); }
+  bool has_changes() const { return change_count_ > 0; }
+  // Stores the deferred changes in one transaction.
+  void commit_changes();
 
  private:
   struct Boot {
@@ -30,9 +36,12 @@ class AnnouncedEpochs {
   };
 
   void store_boot(SiteIndex site, Boot boot);
+  void store_deferred_changes();
 
   Database& database_;
   std::map<SiteIndex, Boot> boots_;
+  std::set<SiteIndex> deferred_sites_;
+  size_t change_count_ = 0;  // Since commit_changes.
 };
 
 }  // namespace stormmesh
