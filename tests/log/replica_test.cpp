@@ -38,11 +38,12 @@ class Replicas : public testing::Test {
     stop_logging();
   }
 
-  // Site 7 is retired, and its records fill so many blocks that a replica takes minutes to read.
+  // Site 7 is retired, and its records fill so many blocks that a replica takes minutes to read at 64 kbit/s.
   void start_aged_network(std::vector<SiteIndex> gateways) {
     NetworkPlan plan = make_chain_plan(8);
     plan.gateways = std::move(gateways);
     network.emplace(plan);
+    network->replica_reply_ms = 78;
     network->sites[7].stop();
     network->retired_site = 7;
     std::vector<Record> records{{{1, 1}, 0, RecordKind::kBoot}};
@@ -304,6 +305,44 @@ TEST_F(Replicas, P2ASiteIsMissingUntilALossyOrInterruptedReadOfItsReplicaHasEnde
   network->run_for(kRecoveryS);
   EXPECT_GE(count_records("site = 'S7'"), kOldRecordCount);
   EXPECT_TRUE(is_site_complete(7));
+}
+
+TEST_F(Replicas, P2AreReadAndWrittenWithinAMinuteOnAFastLossyBackhaul) {
+  start_aged_network({0});
+  network->replica_reply_ms = 0;
+  network->alter_packet = [&](SiteIndex /*sender*/, std::vector<uint8_t>& packet) {
+    packet.resize(packet[0] == kReplicaFrameTag && network->random.draw_bool(0.2) ? 1 : packet.size());
+  };
+  const size_t block_count = count_written_blocks(0);
+  TestSite& gateway = network->sites[0];
+  gateway.disk.bytes.resize(get_replica_offset(gateway.config.log));
+  gateway.boot();
+  network->start_historian();
+  network->run_for(60);
+  EXPECT_GT(count_written_blocks(0), block_count * 9 / 10);
+  replace_historian_disk();
+  network->run_for(60);
+  network->historian->commit(network->now_ms);
+  EXPECT_GE(count_records("site = 'S7'"), kOldRecordCount);
+}
+
+// A crash during a rewrite leaves such a hole. Whether a session reads across it depends on no window.
+TEST_F(Replicas, P2AreWrittenAgainFromAHoleThatALaterSessionCannotCross) {
+  start_aged_network({0});
+  network->replica_reply_ms = 0;
+  TestSite& gateway = network->sites[0];
+  const auto get_blocks = [&](size_t first_index, size_t count) {
+    return std::span(gateway.disk.bytes)
+        .subspan(get_replica_offset(gateway.config.log) + first_index * kReplicaBlockSize,
+                 count * kReplicaBlockSize);
+  };
+  std::ranges::fill(get_blocks(1000, 70), 0);
+  network->start_historian();
+  network->run_for(300);
+  EXPECT_THAT(get_blocks(1000, 1), testing::Contains(testing::Ne(0)));
+  replace_historian_disk();
+  network->run_for(300);
+  EXPECT_GE(count_records("site = 'S7'"), kOldRecordCount);
 }
 
 TEST_F(Replicas, P2AGapStaysOpenAcrossBootsUntilTheReplicaHasBeenRead) {

@@ -264,7 +264,12 @@ void TestNetwork::transmit_frame(TestSite& site) {
 }
 
 void TestNetwork::send_to_historian(SiteIndex gateway, std::span<const uint8_t> message) {
-  send_packet(gateway, kNoSite, message, 0);
+  int64_t delay_ms = 0;
+  if (int64_t& last_ms = sites[gateway].last_replica_reply_ms; message[0] == kReplicaFrameTag) {
+    last_ms = std::max(last_ms, now_ms) + replica_reply_ms;
+    delay_ms = last_ms - now_ms;
+  }
+  send_packet(gateway, kNoSite, message, delay_ms);
 }
 
 // Any packet may also be lost, or duplicated with a long delay.

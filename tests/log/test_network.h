@@ -71,9 +71,10 @@ class TestSite final : public Platform {
   uint32_t epoch = 0;
   RecordKey synced_key;  // What its I/O module shows at a boot.
   bool is_cut_off = false;
-  bool applies_orders = true;      // Its I/O module stores each due order.
-  double command_probability = 0;  // For each sample.
-  int64_t spill_ml = 0;            // For each sample.
+  int64_t last_replica_reply_ms = 0;  // When it leaves the queue of the backhaul.
+  bool applies_orders = true;         // Its I/O module stores each due order.
+  double command_probability = 0;     // For each sample.
+  int64_t spill_ml = 0;               // For each sample.
   int64_t total_ml = 0;
   float depth_m = 0;
   int64_t clock_lag_ms = 0;
@@ -113,6 +114,7 @@ class TestNetwork {
   double loss = 0.25;
   int64_t min_delay_ms = 3000;
   int64_t max_delay_ms = 5000;
+  int64_t replica_reply_ms = 0;  // For how long each one occupies a gateway's backhaul.
   uint64_t frame_count = 0;
   std::optional<int64_t> resumed_heartbeat_ms;  // For start_historian.
   // Sees each radio frame and backhaul message that a site sends, and may change it or empty it.

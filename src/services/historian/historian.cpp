@@ -499,7 +499,7 @@ void Historian::handle_message(int64_t now_ms, SiteIndex gateway, std::span<cons
   if (tag == kReportFrameTag) {
     state.collector.handle_report(now_ms, gateway, message);
   } else if (tag == kReplicaFrameTag) {
-    state.replicator.handle_reply(gateway, message);
+    state.replicator.handle_reply(now_ms, gateway, message);
   } else {
     state.links.handle_message(gateway, message,
                                [&](std::span<const uint8_t> item) { state.add_item(now_ms, item); });

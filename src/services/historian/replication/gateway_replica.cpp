@@ -9,15 +9,18 @@
 namespace stormmesh {
 namespace {
 
-// 32 kB in flight, which a default socket buffer holds.
-constexpr size_t kMaxRequestCount = 64;
-// A replica ends at this many blocks that are not intact: more than a damaged 4 KiB page.
+// A replica ends at this many blocks in a row that are not intact. Writes in flight may leave a longer hole,
+// but nothing behind one has been acknowledged, and the next session writes over it.
+constexpr size_t kMaxHoleBlockCount = 64;
+// Bounds the memory, and the work of one commit: the blocks that have been read and not taken, and those that
+// have been appended and not confirmed.
+constexpr size_t kMaxBufferedBlockCount = 2048;
+// The appended blocks last the link this long, which is two commits.
+constexpr int64_t kWriteBufferMs = 2000;
+// It is empty if none of this many first blocks is intact: more than a damaged 4 KiB page.
 constexpr size_t kMaxDamagedBlockCount = 12;
 // An attempt computes up to 4,096 tags, and a stolen gateway can return any number of damaged blocks.
 constexpr uint32_t kMaxRepairCount = 64;
-// A request is repeated at an interval that grows with its age.
-constexpr int64_t kMinRetryMs = 10'000;
-constexpr int64_t kMaxRetryMs = 60'000;
 
 }  // namespace
 
@@ -43,8 +46,33 @@ void GatewayReplica::start_session() {
   needs_probes_ = false;
   unverified_count_ = 0;
   requests_.clear();
+  request_counts_ = {};
+  window_.remove_all_requests();
+  has_held_writes_ = false;
+  unreached_blocks_.clear();
   read_blocks_.clear();
-  request_reads();
+}
+
+GatewayReplica::Request& GatewayReplica::add_request(uint32_t index, Purpose purpose) {
+  remove_request(index);
+  ++request_counts_[static_cast<size_t>(purpose)];
+  window_.add_request(index);
+  return requests_[index] = {purpose};
+}
+
+void GatewayReplica::remove_request(uint32_t index) {
+  if (const auto request = requests_.extract(index)) {
+    --request_counts_[static_cast<size_t>(request.mapped().purpose)];
+    window_.remove_request(index);
+  }
+}
+
+void GatewayReplica::queue_requests(bool are_writes) {
+  for (const auto& [index, request] : requests_) {
+    if (request.block.has_value() == are_writes) {
+      window_.add_request(index);
+    }
+  }
 }
 
 // The open requests keep their age, so a gateway that reboots before it can answer counts as silent.
@@ -52,9 +80,9 @@ void GatewayReplica::resume_session() {
   ++session_;
   epoch_.reset();
   needs_probes_ = true;
-  for (auto& [index, request] : requests_) {
-    request.due_ms = 0;
-  }
+  has_held_writes_ = true;
+  window_.remove_all_requests();
+  queue_requests(false);
 }
 
 // An empty disk lacks the first intact block, a truncated one the last, and an old one the newest.
@@ -71,21 +99,14 @@ void GatewayReplica::request_probes() {
   for (const size_t index :
        {known_indices.front(), known_indices.back(), size_t{newest_index_.value_or(0)}}) {
     if (is_known(index)) {
-      requests_[index].purpose = Purpose::kProbe;
+      const auto request = requests_.find(index);
+      const std::optional<int64_t> first_sent_ms =
+          request == requests_.end() ? std::nullopt : request->second.first_sent_ms;
+      add_request(index, Purpose::kProbe).first_sent_ms = first_sent_ms;
     }
   }
   needs_probes_ = false;
   unverified_count_ = checksums_.size();
-}
-
-void GatewayReplica::request_verifications() {
-  for (; unverified_count_ > 0 && requests_.size() < kMaxRequestCount; --unverified_count_) {
-    requests_.try_emplace(next_read_index_++ % checksums_.size(), Request{Purpose::kVerification});
-  }
-}
-
-bool GatewayReplica::has_request(Purpose purpose) const {
-  return std::ranges::any_of(requests_, [&](const auto& entry) { return entry.second.purpose == purpose; });
 }
 
 void GatewayReplica::set_checksum(uint32_t index, const std::optional<ReplicaContent>& content) {
@@ -93,14 +114,24 @@ void GatewayReplica::set_checksum(uint32_t index, const std::optional<ReplicaCon
   checksums_[index] = content ? std::optional(compute_crc32c(*content)) : std::nullopt;
 }
 
-// Writes in flight may have left a hole of up to a window, so the reads go that far past the last intact
-// block.
-void GatewayReplica::request_reads() {
-  const size_t end = checksums_.size() + (checksums_.empty() ? kMaxDamagedBlockCount : kMaxRequestCount);
-  while (next_read_index_ < end && requests_.size() < kMaxRequestCount) {
-    requests_[next_read_index_++];
+size_t GatewayReplica::get_read_end() const {
+  return checksums_.size() + (checksums_.empty() ? kMaxDamagedBlockCount : kMaxHoleBlockCount);
+}
+
+// One at a time, so that a write queues behind no more.
+void GatewayReplica::request_next_block() {
+  // To fill the window, the reads run ahead of the last intact block, by no more than the replica has shown.
+  const size_t read_ahead_end = std::min<size_t>(
+      checksums_.size() + 2 * std::min(checksums_.size(), window_.get_size()), options_.replica_block_count);
+  if (is_reading_ && next_read_index_ < std::max(get_read_end(), read_ahead_end) &&
+      read_blocks_.size() < kMaxBufferedBlockCount) {
+    add_request(next_read_index_++, Purpose::kRead);
   }
-  is_reading_ = !requests_.empty();
+  for (; unverified_count_ > 0 && !is_probing() && !window_.has_unsent_request(); --unverified_count_) {
+    if (const uint32_t index = next_read_index_++ % checksums_.size(); !requests_.contains(index)) {
+      add_request(index, Purpose::kVerification);
+    }
+  }
 }
 
 bool GatewayReplica::is_synced() const {
@@ -143,7 +174,7 @@ std::optional<ReplicaContent> GatewayReplica::repair_block(uint32_t index, std::
   return content;
 }
 
-void GatewayReplica::handle_reply(std::span<const uint8_t> reply) {
+void GatewayReplica::handle_reply(int64_t now_ms, std::span<const uint8_t> reply) {
   const auto header = WireReader(reply).read<ReplicaHeader>();
   const uint32_t index = header.block_index - first_block_index_;
   const uint32_t epoch = header.epoch;
@@ -158,36 +189,53 @@ void GatewayReplica::handle_reply(std::span<const uint8_t> reply) {
   } else {
     epoch_ = epoch;
     const bool is_write = request->second.block.has_value();
-    requests_.erase(request);
+    window_.handle_answer(now_ms, index);
+    remove_request(index);
     if (is_write) {
       newest_index_ = index;
+    } else if (is_reading_) {
+      handle_read_block(index, reply.subspan(sizeof header));
     } else {
-      handle_block(index, reply.subspan(sizeof header));
+      verify_block(index, reply.subspan(sizeof header));
     }
   }
   if (needs_probes_ && !is_reading_) {
     request_probes();
   }
-  if (!is_probing()) {
-    request_verifications();
+  if (!is_probing() && std::exchange(has_held_writes_, false)) {
+    queue_requests(true);
+  }
+  send_due_requests(now_ms);
+}
+
+void GatewayReplica::verify_block(uint32_t index, std::span<const uint8_t> block) {
+  const std::optional<ReplicaContent> content = open_block(index, block);
+  if (checksums_[index] && (!content || compute_crc32c(*content) != checksums_[index])) {
+    start_session();
   }
 }
 
-void GatewayReplica::handle_block(uint32_t index, std::span<const uint8_t> block) {
-  const std::optional<ReplicaContent> content = open_block(index, block);
-  if (!is_reading_) {
-    if (checksums_[index] && (!content || compute_crc32c(*content) != checksums_[index])) {
-      start_session();
+// Where the replica ends must not depend on how far the reads ran ahead, since a later session has to reach
+// what this one writes.
+void GatewayReplica::handle_read_block(uint32_t index, std::span<const uint8_t> block) {
+  std::ranges::copy(block, unreached_blocks_[index].begin());
+  while (!unreached_blocks_.empty() && unreached_blocks_.begin()->first < get_read_end()) {
+    const auto reached = unreached_blocks_.extract(unreached_blocks_.begin());
+    const std::optional<ReplicaContent> content = open_block(reached.key(), reached.mapped());
+    if (const std::optional<ReplicaContent> authentic_content =
+            content ? content : repair_block(reached.key(), reached.mapped())) {
+      set_checksum(reached.key(), content);
+      write_index_ = checksums_.size();
+      read_blocks_.push_back({reached.key(), *authentic_content, content.has_value()});
     }
-    return;
   }
-  if (const std::optional<ReplicaContent> authentic_content =
-          content ? content : repair_block(index, block)) {
-    set_checksum(index, content);
-    write_index_ = checksums_.size();
-    read_blocks_.push_back({index, *authentic_content, content.has_value()});
+  is_reading_ = (requests_.empty() ? next_read_index_ : requests_.begin()->first) < get_read_end();
+  if (!is_reading_) {
+    unreached_blocks_.clear();
+    while (!requests_.empty()) {
+      remove_request(requests_.begin()->first);
+    }
   }
-  request_reads();
 }
 
 void GatewayReplica::reuse_blocks(uint32_t first_index, uint32_t end_index) {
@@ -195,20 +243,15 @@ void GatewayReplica::reuse_blocks(uint32_t first_index, uint32_t end_index) {
   write_end_ = end_index;
 }
 
-// The window slides, so that no hole is longer than a later session reads past.
 bool GatewayReplica::can_append() const {
-  const auto oldest_write =
-      std::ranges::find_if(requests_, [](const auto& entry) { return entry.second.block.has_value(); });
   return !is_reading() && !is_probing() && !is_full() &&
-         (oldest_write == requests_.end() ||
-          write_index_ - oldest_write->first <
-              (oldest_write->first == 0 ? kMaxDamagedBlockCount : kMaxRequestCount));
+         count_requests(Purpose::kWrite) <
+             std::min(window_.estimate_answer_count(kWriteBufferMs), kMaxBufferedBlockCount);
 }
 
 void GatewayReplica::append_block(const ReplicaContent& content) {
   const uint32_t index = write_index_++;
-  requests_[index] = {Purpose::kWrite};
-  WireWriter writer(requests_[index].block.emplace());
+  WireWriter writer(add_request(index, Purpose::kWrite).block.emplace());
   writer.write(gateway_);
   writer.write(index);
   writer.write(content);
@@ -219,23 +262,31 @@ void GatewayReplica::append_block(const ReplicaContent& content) {
 void GatewayReplica::verify_next_block() {
   repair_count_ = 0;
   if (is_idle() && !checksums_.empty()) {
-    requests_[next_read_index_++ % checksums_.size()].purpose = Purpose::kSpotCheck;
+    add_request(next_read_index_++ % checksums_.size(), Purpose::kSpotCheck);
   }
 }
 
 void GatewayReplica::send_requests(int64_t now_ms) {
   reply_ms_ = reply_ms_.value_or(now_ms);
-  const bool holds_writes = is_probing();
-  for (auto& [index, request] : requests_) {
-    if (request.due_ms > now_ms || (request.block && holds_writes)) {
-      continue;
+  window_.handle_timeouts(now_ms);
+  send_due_requests(now_ms);
+}
+
+void GatewayReplica::send_due_requests(int64_t now_ms) {
+  while (true) {
+    if (!window_.has_unsent_request()) {
+      request_next_block();
     }
+    const std::optional<uint32_t> index = window_.take_due_request(now_ms);
+    if (!index) {
+      return;
+    }
+    Request& request = requests_.at(*index);
     request.first_sent_ms = request.first_sent_ms.value_or(now_ms);
-    request.due_ms = now_ms + std::clamp((now_ms - *request.first_sent_ms) / 4, kMinRetryMs, kMaxRetryMs);
     std::array<uint8_t, kMaxReplicaMessageSize> message;
     WireWriter writer(message);
     writer.write(ReplicaHeader{
-        .session = session_, .epoch = epoch_.value_or(0), .block_index = first_block_index_ + index});
+        .session = session_, .epoch = epoch_.value_or(0), .block_index = first_block_index_ + *index});
     if (request.block) {
       writer.write(*request.block);
     }

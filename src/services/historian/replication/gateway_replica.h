@@ -20,6 +20,7 @@
 #include "core/protocol/replica_frame.h"
 #include "platform/crypto/log_keys.h"
 #include "services/historian/historian.h"
+#include "services/historian/replication/request_window.h"
 
 namespace stormmesh {
 
@@ -54,7 +55,8 @@ class GatewayReplica {
   // For how long all of them have.
   int64_t get_reply_age_ms(int64_t now_ms) const;
 
-  void handle_reply(std::span<const uint8_t> reply);
+  // Sends the requests for which the reply has made space in the window.
+  void handle_reply(int64_t now_ms, std::span<const uint8_t> reply);
   // The authentic blocks that have been read since the last call.
   std::vector<ReplicaBlock> take_read_blocks() { return std::exchange(read_blocks_, {}); }
 
@@ -69,6 +71,7 @@ class GatewayReplica {
   void append_block(const ReplicaContent& content);
   // Reads back one more block, which finds damage, a reboot and a dead gateway while nothing is appended.
   void verify_next_block();
+  // Also repeats those that have timed out.
   void send_requests(int64_t now_ms);
 
  private:
@@ -81,16 +84,22 @@ class GatewayReplica {
     Purpose purpose = Purpose::kRead;
     std::optional<Block> block;  // Empty for a read.
     std::optional<int64_t> first_sent_ms;
-    int64_t due_ms = 0;
   };
 
   void start_session();
   void resume_session();
-  void request_reads();
-  void handle_block(uint32_t index, std::span<const uint8_t> block);
+  // Replaces an open request for that block.
+  Request& add_request(uint32_t index, Purpose purpose);
+  void remove_request(uint32_t index);
+  void queue_requests(bool are_writes);
+  size_t get_read_end() const;
+  void request_next_block();
+  void handle_read_block(uint32_t index, std::span<const uint8_t> block);
+  void verify_block(uint32_t index, std::span<const uint8_t> block);
   void request_probes();
-  void request_verifications();
-  bool has_request(Purpose purpose) const;
+  void send_due_requests(int64_t now_ms);
+  size_t count_requests(Purpose purpose) const { return request_counts_[static_cast<size_t>(purpose)]; }
+  bool has_request(Purpose purpose) const { return count_requests(purpose) > 0; }
   bool is_probing() const { return needs_probes_ || has_request(Purpose::kProbe); }
   void set_checksum(uint32_t index, const std::optional<ReplicaContent>& content);
   std::optional<ReplicaContent> open_block(uint32_t index, std::span<const uint8_t> block) const;
@@ -115,6 +124,10 @@ class GatewayReplica {
   uint32_t unverified_count_ = 0;         // From `next_read_index_` on, cyclically.
   std::optional<int64_t> reply_ms_;       // Empty from a reply until the next send_requests.
   std::map<uint32_t, Request> requests_;  // By block.
+  std::array<size_t, static_cast<size_t>(Purpose::kVerification) + 1> request_counts_{};
+  RequestWindow window_;          // Its ids are the blocks' indices.
+  bool has_held_writes_ = false;  // They are not in `window_` until the probes have been answered.
+  std::map<uint32_t, Block> unreached_blocks_;  // Read ahead, from get_read_end() on.
   std::vector<ReplicaBlock> read_blocks_;
 };
 

@@ -32,7 +32,7 @@ constexpr int64_t kStablePeriodMs = 1'800'000;
 // Orders do not wait longer than this for the replica of a gateway that answers nothing.
 constexpr int64_t kReadTimeoutMs = 60'000;
 // While no replica has shown a record, the silent gateways have probably not been installed yet. One that
-// runs has had two requests by then.
+// runs has had several requests by then.
 constexpr int64_t kNewDeploymentTimeoutMs = 20'000;
 
 // `reader` is past the header of an item with at least one record.
@@ -102,13 +102,13 @@ uint64_t Replicator::get_replicated_commit(SiteIndex site) const {
   return commit;
 }
 
-void Replicator::handle_reply(SiteIndex gateway, std::span<const uint8_t> reply) {
+void Replicator::handle_reply(int64_t now_ms, SiteIndex gateway, std::span<const uint8_t> reply) {
   if (Replica* replica = find_replica(gateway)) {
-    replica->blocks.handle_reply(reply);
+    replica->blocks.handle_reply(now_ms, reply);
   }
   for (Replica& replica : former_replicas_) {
     if (replica.blocks.get_gateway() == gateway) {
-      replica.blocks.handle_reply(reply);
+      replica.blocks.handle_reply(now_ms, reply);
     }
   }
 }
@@ -129,6 +129,7 @@ bool Replicator::may_hold_unread_records(int64_t now_ms) const {
 bool Replicator::has_complete_replicas() const {
   const auto is_synced = [&](size_t index) {
     return replicas_[index].synced_commit >= std::max<uint64_t>(restoring_commit_, 1) &&
+           replicas_[index].session == replicas_[index].blocks.get_session() &&
            replicas_[index].blocks.is_verified();
   };
   return !is_reading_ && std::ranges::all_of(groups_, [&](const ReplicaGroup& group) {

@@ -35,7 +35,7 @@ class Replicator {
   uint64_t add_commit(int64_t now_ms, std::span<const SiteKeyRange> ranges);
   // The last commit that two replicas of `site` hold, or that of the only gateway. 0 if there is none.
   uint64_t get_replicated_commit(SiteIndex site) const;
-  void handle_reply(SiteIndex gateway, std::span<const uint8_t> reply);
+  void handle_reply(int64_t now_ms, SiteIndex gateway, std::span<const uint8_t> reply);
 
   // Whether advance has anything to do.
   bool has_work(int64_t now_ms) const;
