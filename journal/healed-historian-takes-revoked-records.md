@@ -1,14 +1,23 @@
-# A historian that was cut off during `revoke` takes the revoked gateway's records (VO4)
+# A historian that was cut off during `revoke` took the revoked gateway's records (VO4)
 
-**Status.** Open.
+**Found by** a tester of the fix in [missed-revocation](missed-revocation.md).
 
-**Found by** a tester of the fix in [missed-revocation](missed-revocation.md). It is no regression: the fix of KL1 is incomplete.
+**How it showed.** The second historian ran, cut off, during `revoke R6`. R6, which had no path to anyone who would retire it, then logged 50 m3. All of the historian's paths returned at once, and both stores got 25 to 50 m3 from after the revocation.
+It was a race between R6's retry and the historian's next question: the tester's script showed it in 3 of 7 runs before the fix, and in 0 of 7 after.
 
-**Promises.** DEP6, DEP-5.
+**Cause.** The sites' messages were deferred only after a start, or a pause of the process itself.
 
-**How it shows.** The second historian runs, cut off, during `revoke R6`. R6, which has no path to anyone who would retire it, then logs 50 m3. All of the historian's paths return at once, so every witness is reachable.
-Both stores get 25 to 50 m3 from after the revocation, and keep them. It is a race: 4 of 4 runs at speed 30, and 1 of 3 at speed 10. Speed 1 was not run.
+**Fix.** The trigger is now the first message after 3 s without one from any gateway, which covers a pause too. Peers do not count, because one on the same side of the partition has missed the revocation as well.
+Paths may also return one at a time. So after such a silence a gateway's own records are withheld until another witness has answered, as after a start.
 
-**Cause.** Messages are deferred only after a start or a pause (`services/historian/server/revocation_survey.cpp`). After a silence of all witnesses the historian takes uploads at once, and asks again up to 2 s later.
+| option | verdict |
+| --- | --- |
+| Defer whenever one gateway returns from a silence | One lost answer is such a silence. With many gateways and a dead one, uploads would often wait a second. |
+| Withhold whenever no other witness has answered lately | Two lasting failures would hide the last gateway's site and the copies of orders in its log. |
+| Withhold after a silence only if two witnesses answered just before it (chosen) | The last survivor stays trusted across a short outage of the historian's network. |
 
-**Script.** `tests/known_bugs/scripts/healed_historian_takes_revoked_records.py`
+**Tests.** `RevocationSurveyTest`. The first three of its five tests fail if only a pause starts the deferral.
+
+**Cost.** With a dead gateway or peer, the first uploads after a partition wait up to a second.
+
+**Left open.** A historian that stays in contact with the revoked gateway, and with no witness that knows, still takes its records.

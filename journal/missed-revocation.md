@@ -25,4 +25,4 @@ A tester found that the withheld key also delays releases. With two gateways, a 
 Another run gave up after 310 s. Lockouts took under 30 s in both versions.
 
 **Left open.** A historian that reaches no witness with the notice still takes the records: the only historian with all other gateways down, one that stays cut off from all of them while it runs, or one whose witnesses missed `revoke` too.
-So can one [whose partition has just ended](healed-historian-takes-revoked-records.md).
+The end of a partition was [fixed later](healed-historian-takes-revoked-records.md).

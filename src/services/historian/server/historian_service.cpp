@@ -151,10 +151,11 @@ class HistorianService {
 
   void advance_survey() {
     survey_.advance(read_monotonic_us(), program_.get_config(), program_.get_port());
-    if (survey_.is_deferring()) {
+    const bool was_deferring = std::exchange(is_deferring_, survey_.is_deferring());
+    if (is_deferring_) {
       return;
     }
-    if (!unconfirmed_gateways_.empty()) {
+    if (was_deferring || !unconfirmed_gateways_.empty()) {
       update_unconfirmed_gateways();
     }
     survey_.release_messages(program_.get_config(), std::bind_front(&HistorianService::answer_message, this));
@@ -244,14 +245,14 @@ class HistorianService {
 
   void handle_message(const LinkMessage& message) {
     const HistorianConfig& config = program_.get_config();
-    // A pause may have ended during the wait for this message.
-    survey_.advance(read_monotonic_us(), config, program_.get_port());
+    survey_.record_message(read_monotonic_us(), message.peer, config);
+    advance_survey();
     if (message.peer == kLocatorId) {
       program_.get_port().reply(
           message, encode_message(ConfigLocation{config_path_.string().substr(0, kMaxLocationBytes),
                                                  get_key_generations(config).first}));
     } else if (message.channel == Channel::kManagement) {
-      if (std::optional<HistorianConfig> next = survey_.handle_answer(message, config)) {
+      if (std::optional<HistorianConfig> next = survey_.handle_answer(read_monotonic_us(), message, config)) {
         program_.impose_config(std::move(*next));
       }
       advance_survey();
@@ -280,6 +281,7 @@ class HistorianService {
   FaultLog store_faults_{"store"};
   bool has_opened_store_ = false;
   RevocationSurvey survey_;
+  bool is_deferring_ = true;  // At the last advance_survey.
   std::vector<SiteIndex> unconfirmed_gateways_;
   FaultLog survey_faults_{"revocations"};
   HistorianServer server_;

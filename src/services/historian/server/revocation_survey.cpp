@@ -11,8 +11,8 @@ namespace stormmesh {
 namespace {
 
 constexpr int64_t kIdleRoundPeriodUs = 2'000'000;
-// A turn waits for at most 2 s.
-constexpr int64_t kMinPauseUs = 3'000'000;
+// Above the period in which each gateway answers.
+constexpr int64_t kMinSilenceUs = 3'000'000;
 // The gateways send again what is dropped.
 constexpr size_t kMaxDeferredCount = 16'384;
 
@@ -42,12 +42,28 @@ void apply_revocation(const Revocation& revocation, HistorianConfig& config) {
 
 }  // namespace
 
-void RevocationSurvey::advance(int64_t now_us, const HistorianConfig& config, LinkEndpoint& endpoint) {
-  if (now_us - std::exchange(last_turn_us_, now_us) >= kMinPauseUs && !is_deferring()) {
+void RevocationSurvey::record_message(int64_t now_us, EndpointId sender, const HistorianConfig& config) {
+  if (sender >= config.sites.size()) {
+    return;
+  }
+  if (now_us - last_gateway_us_ >= kMinSilenceUs && !is_deferring()) {
     round_count_ = 0;
     next_round_us_ = now_us;
     recent_witnesses_.clear();
+    // The paths may return one at a time, and that of a revoked gateway first.
+    const auto was_answering = [&](const auto& entry) {
+      return entry.second > last_gateway_us_ - kMinSilenceUs;
+    };
+    if (std::ranges::count_if(answer_times_us_, was_answering) > 1) {
+      answer_times_us_.clear();
+    }
   }
+  if (config.sites[sender].catalogue.is_gateway) {
+    last_gateway_us_ = now_us;
+  }
+}
+
+void RevocationSurvey::advance(int64_t now_us, const HistorianConfig& config, LinkEndpoint& endpoint) {
   if (now_us < next_round_us_) {
     return;
   }
@@ -66,7 +82,7 @@ void RevocationSurvey::advance(int64_t now_us, const HistorianConfig& config, Li
   next_round_us_ = now_us + (is_deferring() ? kRoundPeriodUs : kIdleRoundPeriodUs);
 }
 
-std::optional<HistorianConfig> RevocationSurvey::handle_answer(const LinkMessage& answer,
+std::optional<HistorianConfig> RevocationSurvey::handle_answer(int64_t now_us, const LinkMessage& answer,
                                                                const HistorianConfig& config) {
   const std::optional<RevocationMessage> message = decode_message<RevocationMessage>(answer.payload);
   const std::vector<EndpointId> witnesses = list_witnesses(config);
@@ -88,7 +104,7 @@ std::optional<HistorianConfig> RevocationSurvey::handle_answer(const LinkMessage
     next_round_us_ = 0;  // The witness may have more than fit in one answer.
     return next;
   }
-  witnesses_.insert(answer.peer);
+  answer_times_us_[answer.peer] = now_us;
   recent_witnesses_.insert(answer.peer);
   if (std::ranges::all_of(witnesses, [&](EndpointId id) { return recent_witnesses_.contains(id); })) {
     round_count_ = kDeferringRoundCount;
@@ -114,12 +130,13 @@ void RevocationSurvey::release_messages(const HistorianConfig& config,
 
 std::vector<SiteIndex> RevocationSurvey::list_unconfirmed_gateways(const HistorianConfig& config) const {
   std::vector<SiteIndex> gateways;
-  if (witnesses_.size() > 1 || list_historian_indices(config.links).empty()) {
+  if (answer_times_us_.size() > 1 || list_historian_indices(config.links).empty()) {
     return gateways;
   }
   const std::vector<EndpointId> witnesses = list_witnesses(config);
   for (const EndpointId id : witnesses) {
-    if (witnesses.size() > 2 && id < config.sites.size() && witnesses_.size() == witnesses_.count(id)) {
+    if (witnesses.size() > 2 && id < config.sites.size() &&
+        answer_times_us_.size() == answer_times_us_.count(id)) {
       gateways.push_back(static_cast<SiteIndex>(id));
     }
   }

@@ -1,11 +1,13 @@
 // A historian that was down, paused or cut off during `stormmesh revoke` learns of it from its witnesses: the
 // other historians and the gateways. A notice proves itself, so a stolen gateway can only withhold one.
 //
-// After a start or a pause, what the sites send is deferred until every witness has answered, or for about a
-// second. A gateway stays unconfirmed until a witness other than itself has answered.
+// After a start, or a silence of all gateways as in a pause or a partition, what the sites send is deferred
+// until every witness has answered, or for about a second. A gateway stays unconfirmed until a witness other
+// than itself has answered.
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <set>
 #include <vector>
@@ -21,8 +23,11 @@ class RevocationSurvey {
 
   // Sends the questions that are due. Call it in each turn, and each kRoundPeriodUs while is_deferring().
   void advance(int64_t now_us, const HistorianConfig& config, LinkEndpoint& endpoint);
+  // Call it for every message, before is_deferring() decides on that one.
+  void record_message(int64_t now_us, EndpointId sender, const HistorianConfig& config);
   // Returns `config` with the revocations that `answer` proves, or nullopt if it proves none.
-  std::optional<HistorianConfig> handle_answer(const LinkMessage& answer, const HistorianConfig& config);
+  std::optional<HistorianConfig> handle_answer(int64_t now_us, const LinkMessage& answer,
+                                               const HistorianConfig& config);
 
   bool is_deferring() const { return round_count_ < kDeferringRoundCount; }
   void defer_message(const LinkMessage& message);
@@ -42,11 +47,13 @@ class RevocationSurvey {
     std::vector<uint8_t> payload;
   };
 
-  int round_count_ = 0;  // Since the start or the last pause.
-  int64_t last_turn_us_ = 0;
+  int round_count_ = 0;          // Since the start or the last silence.
+  int64_t last_gateway_us_ = 0;  // Of the last message from any gateway.
   int64_t next_round_us_ = 0;
   std::set<EndpointId> recent_witnesses_;  // Those that have answered since then.
-  std::set<EndpointId> witnesses_;         // Those that have answered since the start.
+  // Of each witness's last answer. A silence discards them, unless all witnesses but one had failed before
+  // it.
+  std::map<EndpointId, int64_t> answer_times_us_;
   std::vector<DeferredMessage> deferred_messages_;
 };
 
