@@ -135,6 +135,39 @@ def test_a_change_reaches_the_watch_of_another_machine_through_the_historian(run
                                                  lines=("a password for two",))
 
 
+def test_a_removal_while_the_historian_is_down_reaches_an_installed_watch(pilot, tmp_path):
+    pilot.commission()
+    installed_path = Path(shutil.copy(pilot.get_config_path("historian"), tmp_path))
+
+    def start_historian():
+        pilot.processes["historian"] = subprocess.Popen([f"{PROGRAM}-historian", "--config", installed_path])
+    start_historian()
+    add_accounts(pilot.deployment, alice="operator")
+    change = ("account", "change", pilot.deployment, "alice", "--role", "viewer")
+    wait_until(lambda: run_command(*change) and (pilot.deployment / "historian.location").exists())
+    standby = shutil.copytree(pilot.deployment, tmp_path / "copy")
+    with start_watch(standby) as url:
+        alice = connect_as(url, "alice")
+        pilot.kill_program("historian")
+        run_command("account", "remove", pilot.deployment, "alice")
+        start_historian()
+        wait_until(lambda: alice.send_request("/api/session")[0] == 401)
+
+
+def test_a_name_is_reused_only_once_its_lockouts_have_ended(running_pilot):
+    pilot = running_pilot
+    add_accounts(pilot.deployment, alice="operator", carol="supervisor")
+    give_order(pilot.deployment, "lockout", "alice")
+    run_command("account", "remove", pilot.deployment, "alice")
+    addition = ("account", "add", pilot.deployment, "ALICE", "--role", "operator", "--no-password")
+    assert "has lockouts on G_R2" in run_command(*addition, status=2)
+    machine = shutil.copytree(pilot.deployment, pilot.path / "copy",
+                              ignore=shutil.ignore_patterns("*.sqlite*", "*.tmp*"))
+    assert "only a store shows" in run_command(*addition[:2], machine, *addition[3:], status=2)
+    give_order(pilot.deployment, "release", "carol", "--owner", "alice")
+    wait_until(lambda: run_program(*addition).returncode == 0)
+
+
 def test_accounts_work_through_the_second_historian_when_the_first_is_dead(pilot, tmp_path):
     replace_text(pilot.path / "field.toml", r"^\[historian\]",
                  f'[historian_2]\naddress = "{HOST}:7399"\n\n[historian]')

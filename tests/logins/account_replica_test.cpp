@@ -34,6 +34,15 @@ class AccountReplicaTest : public testing::Test {
   const AccountField field{"alice", "name", 5, "Alice"};
 };
 
+TEST_F(AccountReplicaTest, WhatACommandAddsToTheFileDuringAPauseIsMerged) {
+  send_request({.fields = {field}});
+  AccountTable table;
+  table.merge_field({"bob", "name", 6, ""});
+  table.save_file(path);
+  EXPECT_EQ(send_request({}).fields.size(), 2);
+  EXPECT_EQ(AccountTable::load_file(path).get_fields().size(), 2);
+}
+
 TEST(AccountTableTest, AnyOrderOfMergesGivesTheSameTable) {
   std::vector<AccountField> fields{{"a", "name", 1, "A"},
                                    {"a", "name", 2, "A"},

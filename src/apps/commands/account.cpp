@@ -6,6 +6,7 @@
 #include "apps/commands/password_prompt.h"
 #include "operations/accounts/account_store.h"
 #include "operations/accounts/credentials.h"
+#include "operations/accounts/reused_name.h"
 #include "operations/dashboard/watch_client.h"
 #include "operations/deployment/deployment.h"
 #include "platform/support/csv_field.h"
@@ -50,6 +51,7 @@ void apply_change(const AccountArguments& arguments, const AccountChange& change
   if (result.confirmed_count > 0) {
     result = store.synchronise_accounts();
   }
+  store.update_replica_files(result);
   warn_of_unconfirmed_historians(
       result, "The change is in force on this directory. `watch` and `account list` pass it on");
 }
@@ -75,6 +77,9 @@ void add_account(AccountArguments& arguments) {
   arguments.sets_password = !arguments.has_no_password;
   const AccountChange apply_settings = prepare_settings(arguments);
   apply_change(arguments, [&](Accounts& accounts) {
+    if (accounts.is_removed(arguments.name) && Deployment::is_deployment(arguments.directory)) {
+      refuse_inherited_lockouts(Deployment(arguments.directory), arguments.name);
+    }
     accounts.add_account(arguments.name, parse_role(arguments.role));
     apply_settings(accounts);
   });

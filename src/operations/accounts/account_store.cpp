@@ -10,6 +10,7 @@
 #include "operations/deployment/deployment.h"
 #include "platform/support/file.h"
 #include "platform/support/file_stamp.h"
+#include "services/historian/accounts/account_replica.h"
 
 namespace stormmesh {
 namespace {
@@ -138,6 +139,34 @@ void AccountStore::restore_accounts(const AccountTable& table) {
     merged.merge_table(table);
     accounts = Accounts(std::move(merged));
   });
+}
+
+void AccountStore::update_replica_files(const ExchangeResult& result) {
+  if (result.confirmed_count > 0) {
+    OperatorLinks(directory_).locate_historian_file();
+  }
+  if (result.confirmed_count > 0 || result.unconfirmed_addresses.empty()) {
+    return;
+  }
+  const Deployment deployment(directory_);
+  std::vector config_paths{read_kept_path(directory_)};
+  for (const size_t index : deployment.list_historian_indices()) {
+    config_paths.push_back(deployment.get_historian_path(index));
+  }
+  for (const std::filesystem::path& config_path : config_paths) {
+    const std::filesystem::path path =
+        get_account_replica_path(config_path, deployment.get_record().deployment_id);
+    try {
+      if (!config_path.empty() && exists(path)) {
+        AccountTable table = AccountTable::load_file(path);
+        table.merge_table(read_accounts()->get_table());
+        table.save_file(path);
+        give_to_directory_owner(path);
+      }
+    } catch (const std::runtime_error& error) {
+      log_line("warning: {}", error.what());
+    }
+  }
 }
 
 AccountStore::Contact AccountStore::get_contact() {

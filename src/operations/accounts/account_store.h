@@ -33,6 +33,10 @@ class AccountStore {
   void restore_accounts(const AccountTable& table);
   // Exchanges changes with a deployment's historians; see AccountExchange. Only one thread may call this.
   ExchangeResult synchronise_accounts();
+  // For a command, after synchronise_accounts has returned `result`. If no historian has confirmed, it adds
+  // the accounts to the copy of each historian on this machine, which passes them on when it returns.
+  // Otherwise it asks the historians where those copies are.
+  void update_replica_files(const ExchangeResult& result);
   // See AccountExchange. Only the thread of synchronise_accounts may call this.
   void run_continuously(std::stop_token stop_token) { exchange_.run_continuously(std::move(stop_token)); }
 

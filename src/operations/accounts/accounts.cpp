@@ -109,6 +109,10 @@ const Account& Accounts::get_account(const std::string& name) const {
   return *account;
 }
 
+bool Accounts::is_removed(const std::string& name) const {
+  return find_account(name) == nullptr && table_.get_fields().contains({normalise_author(name), kNameField});
+}
+
 void Accounts::add_account(const std::string& name, Role role) {
   validate_text("name", name, kMaxAuthorSize);
   if (name.find(':') != std::string::npos) {

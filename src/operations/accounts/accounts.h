@@ -39,6 +39,8 @@ class Accounts {
   // Compares exactly, since the identity provider may tell apart what normalise_author does not.
   const Account* find_by_proxy_user(const std::string& proxy_user) const;
   const Account& get_account(const std::string& name) const;
+  // Whether an account had this name, and none has it now.
+  bool is_removed(const std::string& name) const;
 
   void add_account(const std::string& name, Role role);
   void remove_account(const std::string& name);

@@ -25,19 +25,6 @@ constexpr int64_t kAnswerTimeoutUs = 1'000'000;
 std::mutex unsaved_paths_mutex;
 std::map<std::filesystem::path, std::filesystem::path> unsaved_paths;
 
-// Empty without one.
-std::filesystem::path read_kept_path(const std::filesystem::path& directory) {
-  {
-    const std::lock_guard lock(unsaved_paths_mutex);
-    if (const auto entry = unsaved_paths.find(directory); entry != unsaved_paths.end()) {
-      return entry->second;
-    }
-  }
-  const std::filesystem::path path = directory / kLocationFileName;
-  return access(path.c_str(), R_OK) == 0 && is_regular_file(path) ? read_text_file(path, kMaxConfigBytes)
-                                                                  : "";
-}
-
 void keep_path(const std::filesystem::path& directory, const std::filesystem::path& path) {
   std::error_code ignored;
   // A historian that runs from `directory` itself keeps it current.
@@ -56,6 +43,18 @@ void keep_path(const std::filesystem::path& directory, const std::filesystem::pa
 }
 
 }  // namespace
+
+std::filesystem::path read_kept_path(const std::filesystem::path& directory) {
+  {
+    const std::lock_guard lock(unsaved_paths_mutex);
+    if (const auto entry = unsaved_paths.find(directory); entry != unsaved_paths.end()) {
+      return entry->second;
+    }
+  }
+  const std::filesystem::path path = directory / kLocationFileName;
+  return access(path.c_str(), R_OK) == 0 && is_regular_file(path) ? read_text_file(path, kMaxConfigBytes)
+                                                                  : "";
+}
 
 std::optional<HistorianConfig> find_rotated_config(const std::filesystem::path& directory,
                                                    const HistorianConfig& own) {

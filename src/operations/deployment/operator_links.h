@@ -14,6 +14,9 @@
 
 namespace stormmesh {
 
+// The path of the historian's file that OperatorLinks::locate_historian_file has kept, or an empty one.
+std::filesystem::path read_kept_path(const std::filesystem::path& directory);
+
 // The file at the kept path, if it is of this deployment and has later keys than `own`.
 std::optional<HistorianConfig> find_rotated_config(const std::filesystem::path& directory,
                                                    const HistorianConfig& own);

@@ -1,6 +1,9 @@
 #include "services/historian/accounts/account_replica.h"
 
+#include <utility>
+
 #include "platform/link/link_endpoint.h"
+#include "platform/support/file_stamp.h"
 #include "services/historian/orders/order_submission.h"
 
 namespace stormmesh {
@@ -23,15 +26,28 @@ bool AccountMessage::try_add_field(const AccountField& field) {
   return true;
 }
 
-AccountReplica::AccountReplica(std::filesystem::path path) : path_(std::move(path)) {
+std::filesystem::path get_account_replica_path(const std::filesystem::path& config_path,
+                                               uint64_t deployment_id) {
+  return fmt::format("{}.accounts-{}", config_path.string(), deployment_id);
+}
+
+AccountReplica::AccountReplica(std::filesystem::path path)
+    : path_(std::move(path)), digest_(table_.compute_digest()) {
+  merge_changed_file();
+}
+
+void AccountReplica::merge_changed_file() {
   try {
-    if (exists(path_)) {
-      table_ = AccountTable::load_file(path_);
+    if (const std::string stamp = read_file_stamp(path_);
+        std::exchange(file_stamp_, stamp) != stamp && !stamp.empty()) {
+      const AccountTable file_table = AccountTable::load_file(path_);
+      table_.merge_table(file_table);
+      digest_ = table_.compute_digest();
+      is_saved_ = is_saved_ && table_ == file_table;
     }
   } catch (const std::runtime_error& error) {
     faults_.report_fault(error.what());
   }
-  digest_ = table_.compute_digest();
 }
 
 std::vector<uint8_t> AccountReplica::answer_message(Channel channel, std::span<const uint8_t> payload) {
@@ -52,6 +68,7 @@ std::vector<uint8_t> AccountReplica::answer_message(Channel channel, std::span<c
 }
 
 AccountMessage AccountReplica::answer_request(const AccountMessage& request) {
+  merge_changed_file();
   for (const AccountField& field : request.fields) {
     is_saved_ = is_saved_ && !table_.lacks_field(field);
     table_.merge_field(field);

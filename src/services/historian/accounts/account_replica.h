@@ -32,6 +32,12 @@ struct AccountMessage {
   }
 };
 
+// Beside the historian's own file. The machine may have served an earlier deployment, whose accounts must not
+// enter this one.
+std::filesystem::path get_account_replica_path(const std::filesystem::path& config_path,
+                                               uint64_t deployment_id);
+
+// A command that no historian answers may add to the file; see AccountStore::update_replica_files.
 class AccountReplica {
  public:
   // Starts empty if `path` is missing or unreadable. The clients then fill it again.
@@ -42,9 +48,11 @@ class AccountReplica {
   std::vector<uint8_t> answer_message(Channel channel, std::span<const uint8_t> payload);
 
  private:
+  void merge_changed_file();
   AccountMessage answer_request(const AccountMessage& request);
 
   std::filesystem::path path_;
+  std::string file_stamp_;  // When it was last read.
   AccountTable table_;
   uint64_t digest_ = 0;
   bool is_saved_ = true;

@@ -65,9 +65,7 @@ class HistorianService {
         unconfirmed_gateways_(survey_.list_unconfirmed_gateways(program_.get_config())),
         server_(make_settings(), {}, std::bind_front(&HistorianService::make_options, this),
                 std::bind_front(&HistorianService::handle_failure, this)),
-        // The machine may have served an earlier deployment, whose accounts must not enter this one.
-        accounts_(
-            fmt::format("{}.accounts-{}", config_path.string(), program_.get_config().program.deployment_id)),
+        accounts_(get_account_replica_path(config_path, program_.get_config().program.deployment_id)),
         config_path_(absolute(config_path)),
         last_store_path_(config_path.string() + ".last-store") {
     add_locator_link();
