@@ -203,7 +203,9 @@ void TestNetwork::start_historian(int64_t step_ms) {
                        .replica_block_count = replica_block_count_,
                        .clock_step_ms = step_ms,
                        .read_clock_ms = [this] { return get_historian_ms() + commit_duration_ms; },
-                       .clock_origin = {historian_clock_id, historian_offset_ms}});
+                       .clock_origin = {historian_clock_id, historian_offset_ms},
+                       .peer_indices = peer_indices,
+                       .send_to_peer = [](size_t, std::span<const uint8_t>) {}});
 }
 
 void TestNetwork::run_for(int64_t duration_s) {

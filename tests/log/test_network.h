@@ -117,6 +117,7 @@ class TestNetwork {
   int64_t replica_reply_ms = 0;  // For how long each one occupies a gateway's backhaul.
   uint64_t frame_count = 0;
   std::optional<int64_t> resumed_heartbeat_ms;  // For start_historian.
+  std::vector<size_t> peer_indices;             // Likewise. Those historians never answer.
   // Sees each radio frame and backhaul message that a site sends, and may change it or empty it.
   std::function<void(SiteIndex sender, std::vector<uint8_t>& bytes)> alter_packet;
   std::deque<TestSite> sites;

@@ -424,8 +424,9 @@ class Historian::Implementation {
       contact.renew_contact(now_ms);
     }
     const OrderView view = make_order_view(now_ms);
-    orders.withdraw_abandoned_orders(
-        now_ms, view, [&](SiteIndex site) { return archive.get_statuses().is_reachable(site); });
+    orders.withdraw_abandoned_orders(now_ms, view, [&](SiteIndex site) {
+      return archive.get_statuses().is_reachable(site) && !archive.get_statuses().has_plc_failure(site);
+    });
     // A gateway takes kMaxOrderCopyCount requests in one cycle.
     if (now_ms >= next_copy_ms) {
       for (const Order& order : orders.take_due_copies(now_ms, view)) {

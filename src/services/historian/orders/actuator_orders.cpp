@@ -166,7 +166,8 @@ std::vector<DueOrder> ActuatorOrders::list_due_orders() const {
         by_urgency.emplace(due.held_target_id != 0 ? Urgency::kHeldRelease : Urgency::kOtherRelease, due);
       }
     } else if (sent_override_ids.contains(order->id)) {
-      by_urgency.emplace(is_pending ? Urgency::kOverride : Urgency::kWithdrawal, DueOrder{order->id});
+      by_urgency.emplace(is_pending && !order->is_sent_by_peer() ? Urgency::kOverride : Urgency::kWithdrawal,
+                         DueOrder{order->id});
     } else if (held.contains(order->id)) {
       if (due.held_target_id != 0) {  // It arrived before the historian knew what it replaces.
         by_urgency.emplace(Urgency::kLateReplacement, due);

@@ -363,7 +363,7 @@ std::vector<OutgoingOrder> OrderQueue::list_outgoing_orders(int64_t now_ms, cons
     }
     order.base_version = order.base_version == kPeerVersion ? kUnsentVersion : order.base_version;
     order.target_id = due->held_target_id != 0 ? due->held_target_id : order.target_id;
-    if (stored.state == OrderState::kUnknown && now_ms < stored.expires_at_ms) {
+    if ((stored.state == OrderState::kUnknown || stored.is_sent_by_peer()) && now_ms < stored.expires_at_ms) {
       order.duration_ms = 0;
     } else if (is_bug_planted("override_ends_by_date")) {
       order.duration_ms = make_wire_order(stored, order.submitted_s * 1000LL).duration_ms;

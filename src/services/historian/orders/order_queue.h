@@ -77,9 +77,10 @@ class OrderQueue {
   // Gives each order that can no longer arrive its final state, once its site's log is stored that far.
   void close_undelivered_orders(int64_t now_ms, const std::function<RecordKey(SiteIndex)>& get_stored_key,
                                 const OrderView& view);
-  // Withdraws the orders for which no operator waits and no historian is responsible.
+  // Withdraws the orders for which no operator waits and no historian is responsible. A site
+  // `can_take_orders` if it is reachable and reaches its PLC.
   void withdraw_abandoned_orders(int64_t now_ms, const OrderView& view,
-                                 const std::function<bool(SiteIndex)>& is_reachable);
+                                 const std::function<bool(SiteIndex)>& can_take_orders);
   // The order that each actuator is to be sent next.
   std::vector<OutgoingOrder> list_outgoing_orders(int64_t now_ms, const OrderView& view) const;
   // The orders of which the gateways are due to be asked for a copy, which count as asked for.

@@ -181,7 +181,7 @@ void OrderQueue::withdraw_unconfirmed_order(const StoredOrder& order) {
 }
 
 void OrderQueue::withdraw_abandoned_orders(int64_t now_ms, const OrderView& view,
-                                           const std::function<bool(SiteIndex)>& is_reachable) {
+                                           const std::function<bool(SiteIndex)>& can_take_orders) {
   const auto find_abandoned_order = [&]() -> const StoredOrder* {
     for (const auto& [reference, due_ms] : copy_due_ms_) {
       const ActuatorOrders& entry = actuators_.at(reference.first);
@@ -205,29 +205,34 @@ void OrderQueue::withdraw_abandoned_orders(int64_t now_ms, const OrderView& view
   }
   for (auto orphan = orphan_times_ms_.begin(); orphan != orphan_times_ms_.end();) {
     const auto& [actuator, id] = orphan->first;
-    const ActuatorOrders& entry = actuators_.at(actuator);
+    ActuatorOrders& entry = actuators_.at(actuator);
     const StoredOrder& order = entry.orders.at(id);
-    if (entry.sent_override_ids.contains(id) || !is_orphan(now_ms, order)) {
+    if ((entry.sent_override_ids.contains(id) && !order.is_sent_by_peer()) || !is_orphan(now_ms, order)) {
       orphan = orphan_times_ms_.erase(orphan);
       continue;
     }
     // Without peers nothing sends it, and its outcome matters only to an override that it would have ended.
-    const bool is_waiting = is_reachable(actuator.site) && !due_orders_.contains(actuator) &&
+    const bool is_waiting = can_take_orders(actuator.site) && !due_orders_.contains(actuator) &&
                             (has_peers() || order.is_sent_by_peer() ||
                              (entry.get_held_orders().ids[0] != 0 && entry.may_take_effect(order)));
     orphan->second = is_waiting ? orphan->second : now_ms;
     const auto found = found_times_ms_.find(orphan->first);
     const int64_t max_expiry_ms = (found != found_times_ms_.end() ? found->second : options_.boot_ms) +
                                   order.expires_at_ms - order.submitted_ms;
-    if (view.is_current(actuator.site) && (now_ms >= orphan->second + kOrphanTimeoutMs ||
-                                           (order.is_sent_by_peer() && now_ms >= max_expiry_ms))) {
+    const bool has_expired = order.is_sent_by_peer() && now_ms >= max_expiry_ms;
+    if (!view.is_current(actuator.site) || (!has_expired && now_ms < orphan->second + kOrphanTimeoutMs)) {
+      ++orphan;
+    } else if (!has_expired && order.is_sent_by_peer() && order.is_authentic) {
+      // The peer may still be sending it, so it stays pending until its site has refused it.
+      entry.sent_override_ids.insert(id);
+      schedule_delivery(actuator);
+      ++orphan;
+    } else {
       Transaction transaction(database_);
       withdraw_override(order);
       update_states(now_ms, actuator);
       transaction.commit();
       orphan = orphan_times_ms_.erase(orphan);
-    } else {
-      ++orphan;
     }
   }
 }

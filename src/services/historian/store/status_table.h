@@ -46,6 +46,9 @@ class StatusTable {
   void set_stage(SiteIndex site, CatchUpStage stage);
   CatchUpStage get_stage(SiteIndex site) const { return rows_.at(site).catch_up_stage; }
   bool is_reachable(SiteIndex site) const { return rows_.at(site).reachability == Reachability::kReachable; }
+  bool has_plc_failure(SiteIndex site) const {
+    return (rows_.at(site).status.condition.alarm_bits & get_alarm_bit(AlarmCode::kPlcFailure)) != 0;
+  }
   bool is_row_damaged(SiteIndex site) const { return rows_[site].is_damaged; }
   bool has_status(SiteIndex site) const { return rows_.at(site).sampled_ms.has_value(); }
   int64_t get_clock_lead_ms(SiteIndex site) const { return rows_.at(site).clock_lead_ms; }
