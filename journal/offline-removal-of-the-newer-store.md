@@ -1,13 +1,12 @@
-# `apply --offline` removes a historian although the kept store is older (VS3)
+# `apply --offline` removed a historian although the kept store was older (VS3)
 
-**Status.** Open.
+**Found by** a tester of the fix in [removed-historian](removed-historian.md).
 
-**Found by** a tester of the fix in [removed-historian](removed-historian.md). It is no regression: the fix of LS3 is incomplete.
+**How it showed.** The first historian stopped 19 minutes before the rest, and R6's disk was replaced. `apply --offline` could open both stores, and removed the second without a warning.
+About 29 final records, with a spill, were in no remaining store.
 
-**Promises.** DUR3, HIS3.
+**Cause.** `apply` read only the kept store's `is_catching_up`, which is as old as that store. If it could open neither store, it only warned.
 
-**How it shows.** The first historian stops 19 minutes before the rest, and R6's disk is replaced. `apply --offline` can open both stores, and removes the second without a warning. About 29 final records, with a spill, are in no remaining store.
+**Fix.** [A removal needs a proof](proof-before-a-removal.md): the stores' record keys and rows are compared, and a store on another machine is a refusal.
 
-**Cause.** `apply.cpp` reads only the kept store's `is_catching_up`, which is as old as that store. It compares neither heartbeats nor keys.
-
-**Script.** `tests/known_bugs/scripts/offline_removal_accepts_stale_store.py`
+**Tests.** `test_an_offline_removal_compares_the_records` and `test_an_offline_removal_needs_both_stores_on_this_machine` fail without the fix.

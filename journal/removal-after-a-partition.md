@@ -1,14 +1,12 @@
-# `apply` removes a historian whose history the other missed in a partition (VS2)
+# `apply` removed a historian whose history the other had missed in a partition (VS2)
 
-**Status.** Open.
+**Found by** a tester of the fix in [removed-historian](removed-historian.md).
 
-**Found by** a tester of the fix in [removed-historian](removed-historian.md). It is no regression: the fix of LS3 is incomplete.
+**How it showed.** The first historian was cut off for 19 minutes, and the second made R6's spill final. The second was stopped, R6's disk was replaced, and the partition ended.
+`apply` removed the second with "Done.", and 38 final records were in no remaining store.
 
-**Promises.** DUR3, HIS3.
+**Cause.** The kept historian reported that it needed no peer that it had copied once in that peer's boot, however long ago.
 
-**How it shows.** The first historian is cut off for 19 minutes, and the second makes R6's spill final. The second is stopped, R6's disk is replaced, and the partition ends. `apply` removes the second with "Done.",
-and 38 final records are in no remaining store. With SIGSTOP or a restart in place of the partition, `apply` refuses.
+**Fix.** [A removal needs a proof](proof-before-a-removal.md). Here the stores are compared, and `apply` names `records`.
 
-**Cause.** `has_copy` in `peer_copier.cpp` means "copied once in that peer's boot", however long ago. `catch_up.cpp` ignores a gap of a site that had already caught up, so `awaited_peer_bits` stays 0.
-
-**Script.** `tests/known_bugs/scripts/removal_after_partition_loses_records.py`
+**Tests.** `test_an_offline_removal_compares_the_records` and `test_a_stopped_historian_with_the_only_copy_of_a_level_is_kept_until_it_runs` fail without the fix.

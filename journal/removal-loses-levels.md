@@ -1,13 +1,11 @@
-# `apply` removes a stopped historian that has the only levels of the other's downtime (VS5)
+# `apply` removed a stopped historian that had the only levels of the other's downtime (VS5)
 
-**Status.** Open.
+**Found by** a tester of the fix in [removed-historian](removed-historian.md).
 
-**Found by** a tester of the fix in [removed-historian](removed-historian.md). It is no regression: the fix of LS3 is incomplete.
+**How it showed.** The first historian was down for 20 minutes, and the second was stopped before it returned. `apply` removed the second without a warning, and 60 to 120 of about 175 levels were gone. No disk was lost.
 
-**Promises.** HIS4.
+**Cause.** A peer that had never answered in this boot counted as not needed, unless records were known to be missing. No site sends a level twice, so nothing shows that one is missing.
 
-**How it shows.** The first historian is down for 20 minutes, and the second is stopped before it returns. `apply` removes the second without a warning, and 60 to 120 of about 175 levels are gone. No disk is lost.
+**Fix.** [A removal needs a proof](proof-before-a-removal.md). Here the stores are compared, and `apply` names `levels`.
 
-**Cause.** In `peer_copier.cpp`, a peer that has never answered in this boot is not needed, although `has_copy` is false. [complete-by-timeout](complete-by-timeout.md) leaves that case open, but a removal is irreversible.
-
-**Script.** `tests/known_bugs/scripts/removal_of_stopped_historian_loses_levels.py`
+**Test.** `test_a_stopped_historian_with_the_only_copy_of_a_level_is_kept_until_it_runs` fails without the fix.

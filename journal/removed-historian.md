@@ -11,6 +11,8 @@ It also refuses one that answers `apply` but not its peer. With `--offline` it r
 Reading a removed historian's replicas from another historian was considered. It needs a second set of sessions on each gateway. A replacement with an empty disk already reads them and passes them on, so the refusal names that step.
 `--abandon-history` exists because a refusal needs a way out when no replacement can be started.
 
+That check inferred, and missed three cases. [A proof](proof-before-a-removal.md) has replaced it.
+
 **Test.** `test_apply_keeps_a_historian_from_which_the_other_has_yet_to_refill` fails without the fix.
 
 **Cost.** Two more bytes in `ProgramStatus`. Removing a dead historian is refused if the other has restarted since, and a site has not caught up.

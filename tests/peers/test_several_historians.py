@@ -81,8 +81,6 @@ def test_a_second_historian_joins_and_carries_on_when_the_first_is_destroyed(
     assert pilot.sum_spill_ml("INLET") == 5000
     wait_until(lambda: "historian_down" not in list_alarms(fetch_dashboard))
 
-    # A removed historian need not answer.
-    pilot.kill_program("historian-2")
     replace_text(pilot.deployment / "field.toml", r"^\[historian_2\]\naddress.*\n", "")
     assert "historian_2: removed" in pilot.apply_scenario()
     assert not (pilot.deployment / "historian-2.toml").exists()

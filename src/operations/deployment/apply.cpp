@@ -3,6 +3,7 @@
 #include "model/plant/warnings.h"
 #include "operations/deployment/control_changes.h"
 #include "operations/deployment/deployment_editor.h"
+#include "operations/deployment/historian_removal.h"
 #include "operations/deployment/mapped_gauges.h"
 #include "operations/deployment/network_file.h"
 #include "operations/deployment/operations.h"
@@ -12,7 +13,6 @@
 #include "operations/deployment/store_selector.h"
 #include "operations/deployment/upload_routes.h"
 #include "platform/support/input_error.h"
-#include "services/historian/historian_reader.h"
 #include "services/historian/ingest/moved_actuators.h"
 #include "services/historian/store/catalogue_table.h"
 
@@ -49,7 +49,8 @@ class ScenarioChange {
     if (apply_.is_dry_run) {
       return {};
     }
-    if (std::vector<std::string> problems = check_historian_removals(); !problems.empty()) {
+    if (std::vector<std::string> problems = check_historian_removals(RemovalStage::kBeforeChange);
+        !problems.empty()) {
       return problems;
     }
     record_.version -= has_changes ? 0 : 1;
@@ -68,6 +69,10 @@ class ScenarioChange {
     std::vector<std::string> problems = update_historians(list_served_configs());
     if (problems.empty()) {
       problems = update_sites();
+    }
+    if (problems.empty() && keeps_removed_peers()) {
+      problems = check_historian_removals(RemovalStage::kAfterSites);
+      has_checked_removals_ = true;
     }
     if (problems.empty()) {
       problems = move_replicas();
@@ -319,11 +324,23 @@ class ScenarioChange {
 
   HistorianConfig make_historian(const HistorianConfig& installed,
                                  std::span<const ControllerConfig> running_sites,
-                                 std::span<const ControllerConfig> next_sites) const {
+                                 std::span<const ControllerConfig> next_sites,
+                                 bool needs_removed_peers = false) const {
     HistorianConfig target =
         plan_historian(record_, settings_, find_historian_index(installed.program.id).value_or(0),
                        running_sites, next_sites);
     target.revocations = installed.revocations;
+    for (const LinkPeer& link : installed.links) {
+      if (const std::optional<size_t> index = find_historian_index(link.id);
+          needs_removed_peers && index && !historians_.contains(*index)) {
+        target.links.insert(std::ranges::find_if(target.links,
+                                                 [&](const LinkPeer& other) {
+                                                   return other.id < kHistorianId ||
+                                                          (find_historian_index(other.id) > index);
+                                                 }),
+                            link);
+      }
+    }
     // A site that may run its pending text may have the assets of that text.
     for (size_t site = 0; site < std::min(installed.sites.size(), target.sites.size()); ++site) {
       if (!options_.is_offline && has_pending_text(site)) {
@@ -405,55 +422,32 @@ class ScenarioChange {
     }
   }
 
-  // P2: a historian is removed only once the others have its history.
-  std::vector<std::string> check_historian_removals() const {
-    std::vector<RolloutTask> kept_tasks;
-    std::vector<RolloutTask> removed_tasks;
-    for (const size_t index : editor_.deployment.list_historian_indices()) {
-      const HistorianConfig installed = editor_.deployment.load_historian(index);
-      (historians_.contains(index) ? kept_tasks : removed_tasks)
-          .push_back(make_rollout_task(get_historian_name(index),
-                                       editor_.deployment.get_historian_path(index), installed, installed));
-    }
-    if (apply_.abandons_history) {
-      return {};
-    }
-    for (const RolloutTask& removed_task : removed_tasks) {
-      if (std::vector<std::string> problems =
-              options_.is_offline
-                  ? check_stopped_historians(kept_tasks, removed_task)
-                  : wait_for_peer_copies(kept_tasks, removed_task, record_.calendar, options_);
-          !problems.empty()) {
-        return problems;
-      }
-    }
-    return {};
+  // Whether the historians still need their links to a removed one, to copy its store.
+  bool keeps_removed_peers() const {
+    return !has_checked_removals_ && !options_.is_offline && !apply_.abandons_history;
   }
 
-  // Of a store on another machine nothing is known.
-  std::vector<std::string> check_stopped_historians(std::span<const RolloutTask> kept_tasks,
-                                                    const RolloutTask& removed_task) const {
-    const auto read_completeness = [&](const RolloutTask& task) -> std::optional<Completeness> {
-      const auto config = load_config<HistorianConfig>(task.path);
-      const StoreLocation location = config.make_settings(editor_.deployment.get_directory()).store;
-      const auto* path = std::get_if<std::filesystem::path>(&location);
-      return path != nullptr && !exists(*path) ? std::nullopt
-                                               : std::optional(HistorianReader(location).read_completeness());
-    };
+  std::vector<std::string> check_historian_removals(RemovalStage stage) const {
+    std::vector<size_t> kept_indices;
+    std::vector<size_t> removed_indices;
+    for (const size_t index : editor_.deployment.list_historian_indices()) {
+      (historians_.contains(index) ? kept_indices : removed_indices).push_back(index);
+    }
     std::vector<std::string> problems;
-    for (const RolloutTask& task : kept_tasks) {
-      const std::optional<Completeness> completeness = read_completeness(task);
-      if (completeness ? completeness->is_catching_up : read_completeness(removed_task).has_value()) {
-        problems.push_back(describe_uncopied_history(task.name, removed_task.name));
-      } else if (!completeness) {
-        print_warnings(std::vector{fmt::format(
-            "keep the store of {} until that of {} is known to be complete", removed_task.name, task.name)});
-      }
+    for (const size_t index : apply_.abandons_history ? std::vector<size_t>() : removed_indices) {
+      const auto serves_replica = [&](const ControllerConfig& site) {
+        return stage == RemovalStage::kBeforeChange && site.site.is_gateway &&
+               site.state == ServiceState::kActive && !editor_.is_revoked(site.site.site) &&
+               std::ranges::count(site.links, get_historian_id(index), &LinkPeer::id) > 0;
+      };
+      std::ranges::move(check_historian_removal(editor_.deployment, index, kept_indices, stage,
+                                                std::ranges::any_of(installed_, serves_replica), options_),
+                        std::back_inserter(problems));
     }
     return problems;
   }
 
-  // A removed historian need not answer. No other program has its keys any more.
+  // No other program has its keys any more.
   void remove_historians() const {
     for (const size_t index : editor_.deployment.list_historian_indices()) {
       if (!historians_.contains(index)) {
@@ -468,9 +462,9 @@ class ScenarioChange {
     std::vector<RolloutTask> tasks;
     for (const auto& [index, settings] : historians_) {
       const HistorianConfig installed = editor_.deployment.load_historian(index);
-      tasks.push_back(make_rollout_task(get_historian_name(index),
-                                        editor_.deployment.get_historian_path(index), installed,
-                                        make_historian(installed, running_sites, next_sites)));
+      tasks.push_back(make_rollout_task(
+          get_historian_name(index), editor_.deployment.get_historian_path(index), installed,
+          make_historian(installed, running_sites, next_sites, keeps_removed_peers())));
     }
     return tasks;
   }
@@ -561,6 +555,7 @@ class ScenarioChange {
   std::vector<ControllerConfig> targets_;
   DeliveryRoutes delivery_routes_;
   std::vector<std::vector<Prerequisite>> prerequisites_;
+  bool has_checked_removals_ = false;     // At RemovalStage::kAfterSites.
   std::vector<SiteIndex> joining_sites_;  // They get a file on standby before anything else changes.
 };
 

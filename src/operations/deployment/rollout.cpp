@@ -392,36 +392,43 @@ std::vector<std::string> list_plc_defects(std::span<const RolloutTask> tasks,
   return problems;
 }
 
-std::vector<std::string> wait_for_peer_copies(std::span<const RolloutTask> kept_tasks,
-                                              const RolloutTask& removed_task, const Calendar& calendar,
-                                              const RolloutOptions& options) {
-  ManagementClient removed_client = make_client({&removed_task, 1}, calendar);
-  const bool is_running = poll_programs(removed_client, {&removed_task, 1}, kSurveyTimeoutUs,
-                                        [](const RolloutTask&, const ProgramStatus&) { return true; })
-                              .empty();
-  const unsigned bit = 1U << find_historian_index(removed_task.link.id).value();
-  // One that runs out of a peer's reach goes on storing what that peer may miss.
-  const auto has_copy = [&](const RolloutTask& /*task*/, const ProgramStatus& status) {
-    return status.readiness != Readiness::kStarting && (status.needed_peer_bits & bit) == 0 &&
-           !(is_running && (status.silent_peer_bits & bit) != 0);
-  };
-  ManagementClient client = make_client(kept_tasks, calendar);
-  std::vector<std::string> problems;
-  for (const RolloutTask* task :
-       poll_programs(client, kept_tasks, get_silence_timeout_us(options), has_copy)) {
-    problems.push_back(client.find_status(task->link.id) == nullptr
-                           ? describe_silence(*task)
-                           : describe_uncopied_history(task->name, removed_task.name));
-  }
-  return problems;
+bool is_program_answering(const RolloutTask& task, const Calendar& calendar) {
+  ManagementClient client = make_client({&task, 1}, calendar);
+  return poll_programs(client, {&task, 1}, kSurveyTimeoutUs,
+                       [](const RolloutTask&, const ProgramStatus&) { return true; })
+      .empty();
 }
 
-std::string describe_uncopied_history(const std::string& kept_name, const std::string& removed_name) {
-  return fmt::format(
-      "{0} may lack history that only {1} or its replicas have. Run {1}, with an empty disk if its own is "
-      "lost, "
-      "until {0} has caught up; --abandon-history gives that history up",
-      kept_name, removed_name);
+std::vector<std::pair<const RolloutTask*, std::string>> wait_for_peer_copies(
+    std::span<const RolloutTask> kept_tasks, const RolloutTask& removed_task, bool needs_replicas,
+    bool is_long_wait, const Calendar& calendar, const RolloutOptions& options) {
+  std::vector<RolloutTask> tasks(kept_tasks.begin(), kept_tasks.end());
+  tasks.push_back(removed_task);
+  ManagementClient client = make_client(tasks, calendar);
+  const EndpointId removed_id = removed_task.link.id;
+  const auto has_read_replicas = [&](const ProgramStatus* removed) {
+    return removed != nullptr && (!needs_replicas || removed->readiness == Readiness::kSettled);
+  };
+  const auto has_copy = [&](const RolloutTask& /*task*/, const ProgramStatus& status) {
+    client.send_request(removed_id);
+    const ProgramStatus* removed = client.find_status(removed_id);
+    const size_t index = find_historian_index(removed_id).value();
+    return has_read_replicas(removed) && removed->copied_boot_ids.at(index) != 0 &&
+           status.copied_boot_ids.at(index) == removed->copied_boot_ids.at(index);
+  };
+  const int64_t timeout_us =
+      is_long_wait ? get_settling_timeout_us(calendar, options) : get_silence_timeout_us(options);
+  std::vector<std::pair<const RolloutTask*, std::string>> causes;
+  for (const RolloutTask* task : poll_programs(client, kept_tasks, timeout_us, has_copy)) {
+    if (client.find_status(task->link.id) == nullptr) {
+      causes.emplace_back(task, describe_silence(*task));
+    } else if (!has_read_replicas(client.find_status(removed_id))) {
+      causes.emplace_back(task, fmt::format("{} is not in step with its replicas yet", removed_task.name));
+    } else {
+      causes.emplace_back(task, "it has not finished a copy of that store");
+    }
+  }
+  return causes;
 }
 
 bool wait_until_settled(const RolloutTask& task, const Calendar& calendar, const RolloutOptions& options) {

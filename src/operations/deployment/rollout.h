@@ -112,13 +112,15 @@ std::vector<std::string> list_plc_defects(std::span<const RolloutTask> tasks,
                                           const std::set<SiteIndex>& changed_sites, const Calendar& calendar,
                                           const RolloutOptions& options);
 
-std::string describe_uncopied_history(const std::string& kept_name, const std::string& removed_name);
+// Asks briefly.
+bool is_program_answering(const RolloutTask& task, const Calendar& calendar);
 
-// Waits until the historians of `kept_tasks` have all the history of the one of `removed_task`. Returns a
-// line for each of which that is not certain.
-std::vector<std::string> wait_for_peer_copies(std::span<const RolloutTask> kept_tasks,
-                                              const RolloutTask& removed_task, const Calendar& calendar,
-                                              const RolloutOptions& options);
+// Waits until each historian of `kept_tasks` has copied the whole store of the one of `removed_task` in that
+// one's present boot. With `needs_replicas`, that one must have read its replicas. `is_long_wait` allows for
+// a large copy. Returns the cause for each task that does not get there.
+std::vector<std::pair<const RolloutTask*, std::string>> wait_for_peer_copies(
+    std::span<const RolloutTask> kept_tasks, const RolloutTask& removed_task, bool needs_replicas,
+    bool is_long_wait, const Calendar& calendar, const RolloutOptions& options);
 
 // Returns whether the program runs the configuration of `task` and reaches Readiness::kSettled in time.
 bool wait_until_settled(const RolloutTask& task, const Calendar& calendar, const RolloutOptions& options);

@@ -53,9 +53,8 @@ class ManagedProgram {
     status_.last_key = last_key;
     status_.acknowledged_key = acknowledged_key;
   }
-  void set_peer_bits(uint8_t needed_bits, uint8_t silent_bits) {
-    status_.needed_peer_bits = needed_bits;
-    status_.silent_peer_bits = silent_bits;
+  void set_copied_boot_ids(const std::array<uint32_t, kMaxHistorianCount>& boot_ids) {
+    status_.copied_boot_ids = boot_ids;
   }
   void set_plc_defect(std::string defect) { status_.plc_defect = std::move(defect); }
 

@@ -2,10 +2,12 @@
 // each request until it is answered, and a repeat has no further effect.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <string>
 #include <vector>
 
+#include "core/protocol/endpoint.h"
 #include "core/protocol/units.h"
 #include "platform/support/serialiser.h"
 
@@ -56,19 +58,18 @@ struct ProgramStatus {
   int64_t acknowledged_key = 0;
   // Why a site that has booted runs in shadow mode against its configuration. Release 839d36b sends none.
   std::string plc_defect;
-  // Of a historian with an open store; see PeerDependence. Release c804446 sends neither.
-  uint8_t needed_peer_bits = 0;
-  uint8_t silent_peer_bits = 0;
+  // See Historian::list_copied_boot_ids. All are 0 without an open store. Release c804446 sends none.
+  std::array<uint32_t, kMaxHistorianCount> copied_boot_ids{};
 
   static constexpr size_t kAppendedSize = sizeof(running_version) + sizeof(last_key) +
                                           sizeof(acknowledged_key) + sizeof(uint16_t) +
-                                          sizeof(needed_peer_bits) + sizeof(silent_peer_bits);
+                                          sizeof(copied_boot_ids);
 
   static void transfer_fields(auto& archive, auto& self) {
     transfer_values(archive, self.process_nonce, self.answer_count, self.running_digest, self.received_digest,
                     self.received_size, self.readiness, self.software_version, self.refusal,
                     self.running_version, self.last_key, self.acknowledged_key, self.plc_defect,
-                    self.needed_peer_bits, self.silent_peer_bits);
+                    self.copied_boot_ids);
   }
 };
 

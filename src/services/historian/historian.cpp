@@ -543,13 +543,9 @@ bool Historian::is_commit_awaited(int64_t now_ms) const {
 
 bool Historian::has_complete_replicas() const { return implementation_->replicator.has_complete_replicas(); }
 
-PeerDependence Historian::get_peer_dependence() const {
-  Implementation& state = *implementation_;
-  const CatchUp& catch_up = state.await_archive().get_catch_up();
-  PeerDependence dependence =
-      state.peers.get_dependence(state.replicator.is_reading() || catch_up.lacks_sites());
-  dependence.needed_bits |= catch_up.get_awaited_peer_bits();
-  return dependence;
+HistorianBootIds Historian::list_copied_boot_ids() const {
+  implementation_->await_archive();
+  return implementation_->peers.list_copied_boot_ids();
 }
 
 bool Historian::is_commit_urgent() const {

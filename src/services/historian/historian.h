@@ -4,6 +4,7 @@
 // acknowledged. It is not thread-safe, and throws std::runtime_error when the database fails.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <filesystem>
 #include <functional>
@@ -13,6 +14,7 @@
 #include <string>
 #include <vector>
 
+#include "core/protocol/endpoint.h"
 #include "core/protocol/record.h"
 #include "core/protocol/replica_frame.h"
 #include "platform/crypto/keys.h"
@@ -32,11 +34,7 @@ struct SiteKeyRange {
   KeyRange keys;
 };
 
-// The bits are by historian.
-struct PeerDependence {
-  uint8_t needed_bits = 0;  // They have, or may have, history that this store lacks.
-  uint8_t silent_bits = 0;
-};
+using HistorianBootIds = std::array<uint32_t, kMaxHistorianCount>;
 
 struct HistorianOptions {
   // Must differ from that of every earlier boot, also with an old or empty disk.
@@ -137,7 +135,9 @@ class Historian {
   bool is_complete() const;
   // See Replicator.
   bool has_complete_replicas() const;
-  PeerDependence get_peer_dependence() const;
+  // By historian: its last known boot, if this store has all records and rows that the historian had at the
+  // start of that boot, and otherwise 0. The entry of this historian is its own `boot_id`.
+  HistorianBootIds list_copied_boot_ids() const;
 
   // Call just before the destruction if the store will be opened again. That then waits for no reader.
   void expect_reopening();

@@ -45,14 +45,16 @@ std::vector<std::string> list_key_columns(const StoreTable& table) {
   return columns;
 }
 
-// Of an SQLite store, as SQL literals.
-std::vector<std::string> read_keys(const StoreTable& table, Database& database) {
-  std::vector<std::string> keys;
-  for (Statement query(database,
-                       fmt::format("SELECT quote({}) FROM {}",
-                                   fmt::join(list_key_columns(table), ") || ',' || quote("), table.name));
+std::vector<std::vector<std::string>> read_keys(const StoreTable& table, Database& database) {
+  std::vector<std::vector<std::string>> keys;
+  for (Statement query(
+           database, fmt::format("SELECT {} FROM {}", fmt::join(list_key_columns(table), ", "), table.name));
        query.step();) {
-    keys.push_back(query.get_text(0));
+    std::vector<std::string>& key = keys.emplace_back();
+    for (int column = 0; const size_t index : table.key_indices) {
+      key.push_back(table.is_integer(index) ? std::to_string(query.get(column)) : query.get_text(column));
+      ++column;
+    }
   }
   return keys;
 }
@@ -210,13 +212,25 @@ void merge_history_tables(Database& source, Database& target, int64_t levels_fro
   }
 }
 
-std::optional<std::string_view> find_table_with_missing_rows(Database& part, Database& whole) {
+std::optional<std::string_view> find_table_with_missing_rows(Database& part, Database& whole,
+                                                             TableKind last_kind) {
   for (const StoreTable& table : list_store_tables()) {
-    if (has_missing_rows(table, part, whole)) {
+    if (table.kind <= last_kind && has_missing_rows(table, part, whole)) {
       return table.kind == TableKind::kLevels ? "levels" : std::string_view(table.name);
     }
   }
   return std::nullopt;
+}
+
+std::optional<std::string_view> find_uncopied_table(Database& part, Database& whole) {
+  const auto site_count = static_cast<size_t>(query_integer(part, "SELECT count(*) FROM sites"));
+  const auto contains_keys = [](const KeySet& keys, const KeySet& other) {
+    return !keys.find_missing_keys(other);
+  };
+  return std::ranges::equal(whole.get_records().read_key_sets(site_count),
+                            part.get_records().read_key_sets(site_count), contains_keys)
+             ? find_table_with_missing_rows(part, whole, TableKind::kLevels)
+             : "records";
 }
 
 }  // namespace stormmesh

@@ -6,7 +6,7 @@
 #include <optional>
 #include <string_view>
 
-#include "services/historian/store/database.h"
+#include "services/historian/store/store_tables.h"
 
 namespace stormmesh {
 
@@ -14,7 +14,10 @@ namespace stormmesh {
 // transaction of `target`.
 void merge_history_tables(Database& source, Database& target, int64_t levels_from_ms = INT64_MIN);
 
-// The name of a table in which `part` has a row that `whole` lacks. Both are SQLite stores.
-std::optional<std::string_view> find_table_with_missing_rows(Database& part, Database& whole);
+// The name of a table in which `part` has a row that `whole` lacks, among those up to `last_kind`.
+std::optional<std::string_view> find_table_with_missing_rows(Database& part, Database& whole,
+                                                             TableKind last_kind = TableKind::kEpochs);
+// Likewise for what historians copy from each other, which includes the records.
+std::optional<std::string_view> find_uncopied_table(Database& part, Database& whole);
 
 }  // namespace stormmesh

@@ -89,7 +89,6 @@ class CatchUp {
   bool is_catching_up() const { return is_catching_up_; }
   // Whether the site has not reached `stage`, and is not known to be unreachable or unable to upload.
   bool awaits_site(int64_t now_ms, SiteIndex site, CatchUpStage stage = CatchUpStage::kComplete) const;
-  bool lacks_sites() const { return !sites_.empty(); }
   bool reaches_gateway() const;
   // As awaits_site, for the log of any gateway, which holds the copies of all orders.
   bool awaits_gateways(int64_t now_ms) const;

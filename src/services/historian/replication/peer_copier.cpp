@@ -250,18 +250,18 @@ PeerCopies PeerCopier::list_copies(bool has_lost_records) const {
   return copies;
 }
 
-PeerDependence PeerCopier::get_dependence(bool may_have_lost_records) const {
-  PeerDependence dependence;
+HistorianBootIds PeerCopier::list_copied_boot_ids() const {
+  HistorianBootIds boot_ids{};
+  boot_ids.at(options_.historian_index) = options_.boot_id;
   for (const Peer& peer : peers_) {
     const auto is_copied = [&](const PeerSite& site) {
       return site.copied && site.copied->boot_id == peer.boot_id;
     };
-    const bool has_copy = peer.has_current_rows && std::ranges::all_of(peer.sites, is_copied);
-    dependence.silent_bits |= peer.is_silent() ? peer.get_bit() : 0;
-    dependence.needed_bits |=
-        !has_copy && (peer.boot_id || !peer.is_silent() || may_have_lost_records) ? peer.get_bit() : 0;
+    if (peer.has_current_rows && !rows_.has_rows() && std::ranges::all_of(peer.sites, is_copied)) {
+      boot_ids.at(peer.index) = peer.boot_id.value_or(0);
+    }
   }
-  return dependence;
+  return boot_ids;
 }
 
 bool PeerCopier::is_peer_ahead(SiteIndex site, RecordKey last_key) const {

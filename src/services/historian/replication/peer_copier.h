@@ -48,8 +48,8 @@ class PeerCopier {
 
   // As of the last begin_commit. A store that `has_lost_records` needs a copy from a silent peer too.
   PeerCopies list_copies(bool has_lost_records) const;
-  // From this boot alone.
-  PeerDependence get_dependence(bool may_have_lost_records) const;
+  // See Historian.
+  HistorianBootIds list_copied_boot_ids() const;
   // Whether a peer is about to supply records of `site`, which the radio then need not carry.
   bool is_peer_ahead(SiteIndex site, RecordKey last_key) const;
   bool has_work() const { return !copies_.empty() || rows_.has_rows(); }

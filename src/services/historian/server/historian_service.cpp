@@ -91,10 +91,9 @@ class HistorianService {
         store_faults_.clear_fault();
         record_open_store();
       }
-      const PeerDependence dependence = server_.find_historian() != nullptr
-                                            ? server_.find_historian()->get_peer_dependence()
-                                            : PeerDependence{};
-      program_.set_peer_bits(dependence.needed_bits, dependence.silent_bits);
+      program_.set_copied_boot_ids(server_.find_historian() != nullptr
+                                       ? server_.find_historian()->list_copied_boot_ids()
+                                       : HistorianBootIds{});
       advance_survey();
       program_.serve(*this, get_wait_timeout(), get_readiness(),
                      std::bind_front(&HistorianService::handle_message, this));
