@@ -203,6 +203,23 @@ TEST(TrialRun, ASubcatchmentThatDrainsToItselfAddsNoLoad) {
   EXPECT_EQ(compute_design_loads(city.model)[*find_node(city.model, "Upper")].runoff_m3s, 0);
 }
 
+TEST(TrialRun, CommissioningDoesNotDependOnTheThreadCount) {
+  const City city = parse_city(generate_city({.site_count = 500, .seed = 2, .storm_count = 1}).texts);
+  const auto list_full_depths_m = [](const Commissioning& commissioning) {
+    std::vector<float> depths_m(commissioning.sites.size());
+    for (const SiteConfig& config : commissioning.sites) {
+      depths_m[config.site] = config.reach.full_depth_m;
+    }
+    return depths_m;
+  };
+  const Commissioning expected = commission_city(city, SiteMode::kMesh, 1);
+  const Commissioning actual = commission_city(city, SiteMode::kMesh, 3);
+  EXPECT_THAT(expected.notes, testing::Contains(HasSubstr("no safe depth")));
+  EXPECT_EQ(actual.notes, expected.notes);
+  EXPECT_EQ(actual.harmed_nodes, expected.harmed_nodes);
+  EXPECT_EQ(list_full_depths_m(actual), list_full_depths_m(expected));
+}
+
 TEST(TrialRoutes, ConduitsDrawnBackwardsChangeNeitherTheTreeNorTheShares) {
   const Commissioning expected = commission_city(make_city());
   const Commissioning reversed =

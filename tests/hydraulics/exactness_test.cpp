@@ -6,9 +6,12 @@
 #include <array>
 #include <cmath>
 #include <random>
+#include <string>
+#include <utility>
 
 #include "hydraulics/test_sewer.h"
 #include "model/city/generator.h"
+#include "model/plant/native/decomposed_solver.h"
 #include "platform/support/worker_pool.h"
 
 namespace stormmesh::test {
@@ -173,6 +176,149 @@ TEST(ExactnessTest, PortableMathMatchesTheLibrary) {
     EXPECT_NEAR(native::compute_exponential(step / 10.0F) / std::exp(step / 10.0F), 1, 2e-6);
   }
   EXPECT_EQ(native::compute_power(0, 0.5F), 0);
+}
+
+City remove_undecomposable_features(City city) {
+  city.scenario.warmup_h = 0;
+  city.model.evaporation = {};
+  for (const DryWeatherInflow& inflow : std::exchange(city.model.dry_weather_inflows, {})) {
+    city.model.external_inflows.push_back({.node = inflow.node, .baseline_m3s = inflow.average_m3s});
+  }
+  for (Node& node : city.model.nodes) {
+    node.outfall = {};
+  }
+  return city;
+}
+
+City make_flooding_city(const std::string& family) {
+  City city = remove_undecomposable_features(
+      parse_city(generate_city({.site_count = 300, .seed = 3, .storm_count = 1, .family = family}).texts));
+  for (RainGauge& gauge : city.model.gauges) {
+    gauge.intensities = {{600, 120 / 3.6e6}, {2400, 0}};
+  }
+  return city;
+}
+
+constexpr int64_t kDecomposedEndMs = 3'600'000;
+
+// Opens each structure by the depth at its inlet, and releases it in the last third of the run.
+void drive_by_depth(int64_t time_ms, uint32_t link, float depth_m, Hydraulics& hydraulics) {
+  if (3 * time_ms < 2 * kDecomposedEndMs) {
+    hydraulics.drive_link(link, std::clamp(4 * depth_m - 2, 0.0F, 1.0F), 0.02F);
+  } else {
+    hydraulics.release_link(link);
+  }
+}
+
+struct NetworkResults {
+  std::vector<float> depths_m;
+  std::vector<int64_t> outflows_ml;
+  std::vector<double> flows_m3s;
+  std::vector<double> link_volumes_m3;
+  WaterLedger ledger;
+
+  bool operator==(const NetworkResults&) const = default;
+};
+
+NetworkResults run_whole_network(const City& city, NativeOptions options = {}) {
+  options.min_dry_step_link_count = SIZE_MAX;
+  const auto hydraulics = make_native_hydraulics(city, options);
+  hydraulics->warm_up(nullptr);
+  const std::vector<Link>& links = city.model.links;
+  NetworkResults results{.flows_m3s = std::vector<double>(links.size()),
+                         .link_volumes_m3 = std::vector<double>(links.size())};
+  for (int64_t time_ms = 0; time_ms < kDecomposedEndMs; time_ms += Hydraulics::kStepMs) {
+    for (uint32_t link = 0; link < links.size(); ++link) {
+      if (links[link].kind != LinkKind::kConduit) {
+        drive_by_depth(time_ms, link, hydraulics->get_node_depths_m()[links[link].from_node], *hydraulics);
+      }
+    }
+    hydraulics->advance(Hydraulics::kStepMs, nullptr);
+    for (uint32_t link = 0; link < links.size(); ++link) {
+      results.flows_m3s[link] = hydraulics->get_link_flow_m3s(link);
+      results.link_volumes_m3[link] += results.flows_m3s[link] * Hydraulics::kStepMs / 1000;
+    }
+  }
+  for (uint32_t node = 0; node < city.model.nodes.size(); ++node) {
+    results.depths_m.push_back(hydraulics->get_node_depths_m()[node]);
+    results.outflows_ml.push_back(hydraulics->get_node_outflows_ml()[node]);
+  }
+  results.ledger = hydraulics->compute_ledger();
+  return results;
+}
+
+NetworkResults run_subdomains(const City& city, native::DecomposedSolver& solver) {
+  const auto make_task = [&](const native::Subdomain& subdomain, native::Solver& part) {
+    std::vector<std::pair<uint32_t, uint32_t>> drives;
+    for (uint32_t link = 0; link < city.model.links.size(); ++link) {
+      if (city.model.links[link].kind != LinkKind::kConduit && subdomain.find_link(link) != kNoIndex) {
+        drives.emplace_back(subdomain.find_link(link), subdomain.find_node(city.model.links[link].from_node));
+      }
+    }
+    return [drives, &part](int64_t time_ms) {
+      for (const auto& [link, node] : drives) {
+        drive_by_depth(time_ms, link, part.get_node_depths_m()[node], part);
+      }
+    };
+  };
+  std::vector<double> link_volumes_m3(city.model.links.size());
+  solver.advance(kDecomposedEndMs, make_task, link_volumes_m3);
+  return {solver.collect_node_depths_m(), solver.collect_node_outflows_ml(), solver.collect_link_flows_m3s(),
+          link_volumes_m3, solver.compute_ledger()};
+}
+
+TEST(ExactnessTest, SubdomainsGiveTheBitsOfTheWholeNetwork) {
+  for (const std::string family : {"standard", "steep+series-pumps", "old-town", "lowland-town"}) {
+    const City city = make_flooding_city(family);
+    const NetworkResults expected = run_whole_network(city);
+    EXPECT_GT(expected.ledger.flood_ml, 0) << family;
+    for (const size_t thread_count : {1, 2, 7}) {
+      native::DecomposedSolver solver(city, {}, {.thread_count = thread_count, .min_node_count = 10});
+      EXPECT_EQ(solver.get_subdomain_count(), thread_count) << family;
+      EXPECT_TRUE(run_subdomains(city, solver) == expected) << family << ", " << thread_count << " threads";
+    }
+  }
+}
+
+TEST(ExactnessTest, AUsedSolverContinuesFromARestoredStateAsANewOneDoes) {
+  const City city = make_flooding_city("standard");
+  for (const size_t thread_count : {1, 3}) {
+    native::DecomposedSolver solver(city, {}, {.thread_count = thread_count, .min_node_count = 10});
+    const native::DecomposedSolver::State initial_state = solver.save_state();
+    const NetworkResults expected = run_subdomains(city, solver);
+    solver.restore_state(initial_state);
+    EXPECT_TRUE(run_subdomains(city, solver) == expected) << thread_count << " threads";
+  }
+}
+
+TEST(ExactnessTest, AnErrorThatCrossesAHaloRepeatsTheRunWithShorterWindows) {
+  const City city = make_flooding_city("standard");
+  native::DecomposedSolver solver(city, {},
+                                  {.thread_count = 4, .min_node_count = 10, .window_step_count = 24});
+  EXPECT_TRUE(run_subdomains(city, solver) == run_whole_network(city));
+}
+
+TEST(ExactnessTest, OverdraftsThatCrossAHaloInOneStepFallBackToTheWholeNetwork) {
+  int fallback_count = 0;
+  for (uint32_t seed = 0; seed < 20; ++seed) {
+    const City city = remove_undecomposable_features(make_hostile_city(seed));
+    const NetworkResults results = native::run_with_serial_fallback(6, [&](size_t thread_count) {
+      fallback_count += thread_count == 1 ? 1 : 0;
+      native::DecomposedSolver solver(
+          city, {.step_ms = 2500},
+          {.thread_count = thread_count, .min_node_count = 10, .window_step_count = 1, .halo_depth = 1});
+      return run_subdomains(city, solver);
+    });
+    EXPECT_TRUE(results == run_whole_network(city, {.step_ms = 2500})) << "seed " << seed;
+  }
+  EXPECT_GT(fallback_count, 0);
+}
+
+TEST(ExactnessTest, ANetworkWithAControlRuleStaysWhole) {
+  City city = make_flooding_city("standard");
+  city.model.rules.emplace_back();
+  EXPECT_EQ(
+      native::DecomposedSolver(city, {}, {.thread_count = 4, .min_node_count = 10}).get_subdomain_count(), 1);
 }
 
 }  // namespace

@@ -12,6 +12,7 @@
 #include "model/commissioning/design_loads.h"
 #include "model/commissioning/drainage.h"
 #include "model/commissioning/storage_classes.h"
+#include "model/commissioning/trial_run.h"
 #include "platform/support/worker_pool.h"
 
 namespace stormmesh {
@@ -154,8 +155,8 @@ std::vector<std::string> list_outfall_warnings(const City& city) {
     return {};
   }
   const Model& model = city.model;
-  const DrainageTree tree(city);
   const std::vector<DesignLoad> loads = compute_design_loads(model);
+  const DrainageTree tree(city, run_trial(city, loads, get_default_thread_count()).usual_flows_m3s);
   // By node: what enters at it or upstream, and does not pass an overflow on its way.
   std::vector<bool> has_sewage(model.nodes.size());
   std::vector<bool> has_inflow(model.nodes.size());

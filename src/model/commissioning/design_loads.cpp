@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "model/city/runoff_outlet.h"
+
 namespace stormmesh {
 namespace {
 
@@ -11,16 +13,6 @@ constexpr double kPerviousRunoffFraction = 0.05;
 
 double find_peak_factor(const Model& model, uint32_t pattern) {
   return pattern == kNoIndex ? 1 : std::ranges::max(model.patterns[pattern].factors);
-}
-
-uint32_t find_outlet_node(const Model& model, const Subcatchment& origin) {
-  const Subcatchment* catchment = &origin;
-  // Bounded, because subcatchments may drain to each other in a cycle.
-  for (size_t step = 0; step < model.subcatchments.size() && catchment->outlet_subcatchment != kNoIndex;
-       ++step) {
-    catchment = &model.subcatchments[catchment->outlet_subcatchment];
-  }
-  return catchment->outlet_node;
 }
 
 // The daily peak of the driest whole day of the series, or its minimum if it has under two days. A series is

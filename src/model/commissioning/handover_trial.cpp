@@ -5,7 +5,7 @@
 #include <functional>
 #include <utility>
 
-#include "model/commissioning/trial_run.h"
+#include "model/commissioning/design_loads.h"
 
 namespace stormmesh {
 namespace {
@@ -16,13 +16,21 @@ constexpr double kAntecedentStartS = kOnsetS - 3600;
 // From this time on, full sites drain to the depths under test. All storms share the run before it.
 constexpr double kDrawdownStartS = kAntecedentStartS - kRampS;
 
+StormCheckpoint fill_storage(StormRunner& runner, std::span<const StoringSite> storing_sites) {
+  runner.select_rain(kFillingStepsMmPerH);
+  runner.restore_initial_state();
+  runner.advance_to(kDrawdownStartS, storing_sites);
+  return runner.save_checkpoint();
+}
+
 }  // namespace
 
-HandoverTrial::HandoverTrial(const City& city, std::span<const StoringSite> full_sites, WorkerPool& pool)
-    : city_(city),
-      pool_(pool),
-      empty_checkpoint_(fill_storage({})),
-      full_checkpoint_(fill_storage(full_sites)) {}
+HandoverTrial::HandoverTrial(const City& city, std::span<const StoringSite> full_sites, StormRunner& runner)
+    : city_(city), runner_(runner), empty_checkpoint_(fill_storage(runner, {})) {
+  // A large tank with a small catchment fills only in longer rain than this.
+  StormRunner full_runner(city, runner.get_thread_count(), full_sites);
+  full_checkpoint_ = fill_storage(full_runner, full_sites);
+}
 
 void HandoverTrial::select_storm(HandoverStorm storm) {
   storm_ = std::move(storm);
@@ -32,7 +40,7 @@ void HandoverTrial::select_storm(HandoverStorm storm) {
     steps_mm_per_h.push_back({time_s, phase.intensity_mm_per_h});
     time_s += phase.duration_s;
   }
-  storm_city_ = make_storm_city(city_, steps_mm_per_h);
+  runner_.select_rain(steps_mm_per_h);
   baseline_ = measure_volumes(empty_checkpoint_, {});
 }
 
@@ -46,42 +54,17 @@ StormVolumes HandoverTrial::measure_added_volumes(std::span<const StoringSite> s
   return volumes;
 }
 
-std::vector<std::byte> HandoverTrial::fill_storage(std::span<const StoringSite> storing_sites) const {
-  City filling_city = make_storm_city(city_, kFillingStepsMmPerH);
-  // A large tank with a small catchment fills only in longer rain than this.
-  for (const StoringSite& site : storing_sites) {
-    if (Node& node = filling_city.model.nodes[city_.sites[site.config->site].node];
-        node.kind == NodeKind::kStorage) {
-      node.initial_depth_m = site.depth_m;
-    }
-  }
-  const std::unique_ptr<Hydraulics> hydraulics = make_trial_hydraulics(filling_city);
-  hydraulics->warm_up(nullptr);
-  advance_hydraulics(filling_city, storing_sites, 0, kDrawdownStartS, {}, *hydraulics, pool_);
-  return hydraulics->save_state();
-}
-
-StormVolumes HandoverTrial::measure_volumes(std::span<const std::byte> checkpoint,
+StormVolumes HandoverTrial::measure_volumes(const StormCheckpoint& checkpoint,
                                             std::span<const StoringSite> storing_sites) const {
-  const std::unique_ptr<Hydraulics> hydraulics = make_trial_hydraulics(storm_city_);
-  hydraulics->restore_state(checkpoint);
-  advance_hydraulics(storm_city_, storing_sites, kDrawdownStartS, kOnsetS, {}, *hydraulics, pool_);
-  const std::vector initial_outflows_ml(hydraulics->get_node_outflows_ml().begin(),
-                                        hydraulics->get_node_outflows_ml().end());
-  StormVolumes volumes{std::vector<double>(city_.model.nodes.size()),
-                       std::vector<double>(city_.model.links.size())};
+  runner_.restore_checkpoint(checkpoint);
+  runner_.advance_to(kOnsetS, storing_sites);
   double end_s = kOnsetS;
   for (const RainPhase& phase : storm_.phases) {
     end_s += phase.duration_s;
   }
-  advance_hydraulics(storm_city_, storing_sites, kOnsetS, end_s, storm_.release, *hydraulics, pool_,
-                     volumes.link_volumes_m3);
-  const std::span<const int64_t> outflows_ml = hydraulics->get_node_outflows_ml();
-  for (size_t node = 0; node < outflows_ml.size(); ++node) {
-    if (city_.discharge_classes[node] == DischargeClass::kFlood) {
-      volumes.floods_m3[node] = static_cast<double>(outflows_ml[node] - initial_outflows_ml[node]) / 1e6;
-    }
-  }
+  StormVolumes volumes{.link_volumes_m3 = std::vector<double>(city_.model.links.size())};
+  volumes.floods_m3 =
+      runner_.measure_floods_m3(end_s, storing_sites, storm_.release, volumes.link_volumes_m3);
   return volumes;
 }
 

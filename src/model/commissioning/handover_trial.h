@@ -28,8 +28,8 @@ struct StormVolumes {
 
 class HandoverTrial {
  public:
-  // Fills `full_sites`. `city` and `pool` must outlive this object.
-  HandoverTrial(const City& city, std::span<const StoringSite> full_sites, WorkerPool& pool);
+  // Fills `full_sites`. `city` and `runner` must outlive this object.
+  HandoverTrial(const City& city, std::span<const StoringSite> full_sites, StormRunner& runner);
 
   // Runs `storm` without control, as the baseline of the measurements that follow.
   void select_storm(HandoverStorm storm);
@@ -38,16 +38,14 @@ class HandoverTrial {
   StormVolumes measure_added_volumes(std::span<const StoringSite> storing_sites) const;
 
  private:
-  std::vector<std::byte> fill_storage(std::span<const StoringSite> storing_sites) const;
-  StormVolumes measure_volumes(std::span<const std::byte> checkpoint,
+  StormVolumes measure_volumes(const StormCheckpoint& checkpoint,
                                std::span<const StoringSite> storing_sites) const;
 
   const City& city_;
-  WorkerPool& pool_;
-  std::vector<std::byte> empty_checkpoint_;
-  std::vector<std::byte> full_checkpoint_;
+  StormRunner& runner_;
+  StormCheckpoint empty_checkpoint_;
+  StormCheckpoint full_checkpoint_;
   HandoverStorm storm_;
-  City storm_city_;
   StormVolumes baseline_;
 };
 

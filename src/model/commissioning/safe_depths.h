@@ -12,6 +12,6 @@ namespace stormmesh {
 // that depends on an early handover gets a lower `revoking_level`.
 std::vector<StoringSite> find_safe_depths(const City& city, const DrainageTree& tree,
                                           std::vector<StoringSite> full_sites, double design_storm_mm_per_h,
-                                          WorkerPool& pool);
+                                          StormRunner& runner);
 
 }  // namespace stormmesh

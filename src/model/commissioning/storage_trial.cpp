@@ -41,18 +41,15 @@ SiteList select_suspects(const DrainageTree& tree, const SiteList& storing_sites
 
 std::vector<uint32_t> run_storage_trial(const City& city, const DrainageTree& tree,
                                         std::span<const SiteConfig> sites, double design_storm_mm_per_h,
-                                        WorkerPool& pool) {
+                                        StormRunner& runner) {
   std::vector nodes_by_site(sites.size(), kNoIndex);
-  if (design_storm_mm_per_h == 0 || std::ranges::none_of(sites, &SiteConfig::can_store)) {
-    return nodes_by_site;
-  }
   SiteList storing_sites;
   for (const SiteConfig& config : sites) {
     if (config.can_store()) {
       storing_sites.push_back(&config);
     }
   }
-  const DesignStorms storms(city, design_storm_mm_per_h, pool);
+  const DesignStorms storms(design_storm_mm_per_h, runner);
   while (!storing_sites.empty()) {
     std::vector<StoringSite> full_sites;
     for (const SiteConfig* config : storing_sites) {

@@ -7,14 +7,13 @@
 
 #include "core/protocol/site_config.h"
 #include "model/commissioning/drainage.h"
-#include "platform/support/worker_pool.h"
+#include "model/commissioning/storm_run.h"
 
 namespace stormmesh {
 
-// By site: a node that floods more if the site is full, or else kNoIndex. A `design_storm_mm_per_h` of 0
-// finds no harm.
+// By site: a node that floods more if the site is full, or else kNoIndex.
 std::vector<uint32_t> run_storage_trial(const City& city, const DrainageTree& tree,
                                         std::span<const SiteConfig> sites, double design_storm_mm_per_h,
-                                        WorkerPool& pool);
+                                        StormRunner& runner);
 
 }  // namespace stormmesh

@@ -40,73 +40,65 @@ Curve compute_load_factors(std::span<const CurvePoint> steps_mm_per_h) {
   return load_factors;
 }
 
-// The control law at its worst: it frees no volume until it is released.
+// The control law at its worst: it frees no volume until it is released. Indices are local to a subdomain.
 class StorageHolder {
  public:
-  StorageHolder(const City& city, const StoringSite& storing_site, const Hydraulics& hydraulics)
-      : site_(city.sites[storing_site.config->site]),
-        actuators_(storing_site.config->actuators),
-        depth_m_(hydraulics.get_node_depths_m().values_m[hydraulics.get_node_depths_m().indices[site_.node]]),
-        held_depth_m_(storing_site.depth_m),
-        has_flood_flow_(storing_site.config->reach.flood_flow_m3s > 0),
-        revocation_delay_s_(storing_site.revoking_level == kUnknownRain
-                                ? INFINITY
-                                : kRevocationDelaySPerMmPerH *
-                                      kRainLevelsMmPerH[storing_site.revoking_level]) {}
-
-  void drive_links(double time_s, ReleaseTimes release, Hydraulics& hydraulics) {
-    if (held_depth_m_ == 0 ||
-        time_s >= std::min(release.failure_s, release.cloudburst_s + revocation_delay_s_)) {
-      hand_over(hydraulics);
-      return;
-    }
-    const bool is_released = time_s >= release.detection_s && has_flood_flow_;
-    const float fill = depth_m_ / held_depth_m_;
-    const float opening = is_released ? 1 : std::clamp(1 + (fill - 1) / kHoldBandFraction, 0.0F, 1.0F);
-    if (std::exchange(opening_, opening) == opening) {
-      return;
-    }
-    for (size_t index = 0; index < actuators_.size(); ++index) {
-      const ActuatorConfig& actuator = actuators_[index];
-      const bool is_gate = actuator.limits.kind == ActuatorKind::kGate;
-      if (!actuator.is_left_to_model && (is_gate || opening == 0 || opening == 1)) {
+  StorageHolder(const Site& site, const StoringSite& storing_site, ReleaseTimes release,
+                const native::Subdomain& subdomain, const native::Solver& solver)
+      : held_depth_m_(storing_site.depth_m),
+        opening_time_s_(storing_site.config->reach.flood_flow_m3s > 0 ? release.detection_s : INFINITY) {
+    const NodeDepths depths_m = solver.get_node_depths_m();
+    depth_m_ = &depths_m.values_m[depths_m.indices[subdomain.find_node(site.node)]];
+    const double revocation_delay_s =
+        storing_site.revoking_level == kUnknownRain
+            ? INFINITY
+            : kRevocationDelaySPerMmPerH * kRainLevelsMmPerH[storing_site.revoking_level];
+    handover_time_s_ =
+        held_depth_m_ == 0 ? 0 : std::min(release.failure_s, release.cloudburst_s + revocation_delay_s);
+    for (size_t index = 0; const ActuatorConfig& actuator : storing_site.config->actuators) {
+      const uint32_t link = subdomain.find_link(site.actuators[index++].link);
+      if (!actuator.is_left_to_model && link != kNoIndex) {
+        const bool is_gate = actuator.limits.kind == ActuatorKind::kGate;
         const float stroke_s = is_gate ? convert_to_seconds(actuator.limits.stroke) : 0;
-        hydraulics.drive_link(site_.actuators[index].link, opening, stroke_s > 0 ? 1 / stroke_s : INFINITY);
+        drives_.push_back({link, stroke_s > 0 ? 1 / stroke_s : INFINITY, is_gate});
+      }
+    }
+  }
+
+  // Driving a link to its present target, or releasing it again, changes nothing.
+  void drive_links(double time_s, native::Solver& solver) const {
+    if (time_s >= handover_time_s_) {
+      for (const Drive& drive : drives_) {
+        solver.release_link(drive.link);
+      }
+      return;
+    }
+    const float fill = *depth_m_ / held_depth_m_;
+    const float opening =
+        time_s >= opening_time_s_ ? 1 : std::clamp(1 + (fill - 1) / kHoldBandFraction, 0.0F, 1.0F);
+    for (const Drive& drive : drives_) {
+      if (drive.is_gate || opening == 0 || opening == 1) {
+        solver.drive_link(drive.link, opening, drive.rate_per_s);
       }
     }
   }
 
  private:
-  void hand_over(Hydraulics& hydraulics) {
-    if (std::exchange(is_handed_over_, true)) {
-      return;
-    }
-    for (size_t index = 0; index < actuators_.size(); ++index) {
-      if (!actuators_[index].is_left_to_model) {
-        hydraulics.release_link(site_.actuators[index].link);
-      }
-    }
-  }
+  struct Drive {
+    uint32_t link;
+    float rate_per_s;
+    bool is_gate;
+  };
 
-  const Site& site_;
-  std::span<const ActuatorConfig> actuators_;
-  const float& depth_m_;  // In the hydraulics.
+  const float* depth_m_ = nullptr;  // In the solver.
   float held_depth_m_;
-  bool has_flood_flow_;
-  double revocation_delay_s_;
-  bool is_handed_over_ = false;
-  float opening_ = NAN;  // That the links are driven to.
+  double opening_time_s_;
+  double handover_time_s_ = 0;
+  std::vector<Drive> drives_;
 };
 
-}  // namespace
-
-City make_storm_city(const City& city, std::span<const CurvePoint> steps_mm_per_h) {
-  std::vector<CurvePoint> intensities;
-  for (const auto& [time_s, step_mm_per_h] : steps_mm_per_h) {
-    intensities.push_back({time_s, step_mm_per_h / kMmPerHPerMps});
-  }
-  City storm_city = make_trial_city(city, compute_loads_without_subcatchments(city.model),
-                                    compute_load_factors(steps_mm_per_h));
+City make_storm_city(const City& city, std::span<const StoringSite> full_sites) {
+  City storm_city = make_trial_city(city, compute_loads_without_subcatchments(city.model), {});
   Model& model = storm_city.model;
   model.options.allows_ponding = false;  // Ponded water is flooding too.
   model.options.ignores_rainfall = false;
@@ -120,29 +112,67 @@ City make_storm_city(const City& city, std::span<const CurvePoint> steps_mm_per_
   for (Subcatchment& subcatchment : model.subcatchments) {
     subcatchment.snow_pack = kNoIndex;
   }
-  for (RainGauge& gauge : model.gauges) {
-    gauge.intensities = intensities;
+  for (const StoringSite& site : full_sites) {
+    if (Node& node = model.nodes[city.sites[site.config->site].node]; node.kind == NodeKind::kStorage) {
+      node.initial_depth_m = site.depth_m;
+    }
   }
   return storm_city;
 }
 
-void advance_hydraulics(const City& city, std::span<const StoringSite> storing_sites, double start_s,
-                        double end_s, ReleaseTimes release, Hydraulics& hydraulics, WorkerPool& pool,
-                        std::span<double> link_volumes_m3) {
-  std::vector<StorageHolder> holders;
-  for (const StoringSite& site : storing_sites) {
-    holders.emplace_back(city, site, hydraulics);
+}  // namespace
+
+StormRunner::StormRunner(const City& city, size_t thread_count, std::span<const StoringSite> full_sites)
+    : city_(city),
+      thread_count_(thread_count),
+      solver_(make_trial_solver(make_storm_city(city, full_sites), thread_count)),
+      initial_state_(solver_->save_state()) {}
+
+void StormRunner::select_rain(std::span<const CurvePoint> steps_mm_per_h) {
+  std::vector<CurvePoint> intensities;
+  for (const auto& [time_s, step_mm_per_h] : steps_mm_per_h) {
+    intensities.push_back({time_s, step_mm_per_h / kMmPerHPerMps});
   }
-  for (int64_t time_ms = std::llround(start_s * 1000); static_cast<double>(time_ms) < end_s * 1000;
-       time_ms += Hydraulics::kStepMs) {
-    for (StorageHolder& holder : holders) {
-      holder.drive_links(static_cast<double>(time_ms) / 1000, release, hydraulics);
+  const Curve load_factors = compute_load_factors(steps_mm_per_h);
+  solver_->edit_forcing([&](Model& model) {
+    model.series.back() = load_factors;
+    for (RainGauge& gauge : model.gauges) {
+      gauge.intensities = intensities;
     }
-    hydraulics.advance(Hydraulics::kStepMs, &pool);
-    for (uint32_t link = 0; link < link_volumes_m3.size(); ++link) {
-      link_volumes_m3[link] += hydraulics.get_link_flow_m3s(link) * Hydraulics::kStepMs / 1000;
+  });
+}
+
+void StormRunner::advance_to(double end_s, std::span<const StoringSite> storing_sites, ReleaseTimes release,
+                             std::span<double> link_volumes_m3) {
+  const auto make_task = [&](const native::Subdomain& subdomain, native::Solver& solver) {
+    std::vector<StorageHolder> holders;
+    for (const StoringSite& storing_site : storing_sites) {
+      if (const Site& site = city_.sites[storing_site.config->site];
+          subdomain.find_node(site.node) != kNoIndex) {
+        holders.emplace_back(site, storing_site, release, subdomain, solver);
+      }
+    }
+    return [holders = std::move(holders), &solver](int64_t time_ms) {
+      for (const StorageHolder& holder : holders) {
+        holder.drive_links(static_cast<double>(time_ms) / 1000, solver);
+      }
+    };
+  };
+  solver_->advance(std::llround(end_s * 1000) - solver_->get_time_ms(), make_task, link_volumes_m3);
+}
+
+std::vector<double> StormRunner::measure_floods_m3(double end_s, std::span<const StoringSite> storing_sites,
+                                                   ReleaseTimes release, std::span<double> link_volumes_m3) {
+  const std::vector<int64_t> initial_outflows_ml = solver_->collect_node_outflows_ml();
+  advance_to(end_s, storing_sites, release, link_volumes_m3);
+  const std::vector<int64_t> outflows_ml = solver_->collect_node_outflows_ml();
+  std::vector<double> floods_m3(outflows_ml.size());
+  for (size_t node = 0; node < outflows_ml.size(); ++node) {
+    if (city_.discharge_classes[node] == DischargeClass::kFlood) {
+      floods_m3[node] = static_cast<double>(outflows_ml[node] - initial_outflows_ml[node]) / 1e6;
     }
   }
+  return floods_m3;
 }
 
 }  // namespace stormmesh

@@ -2,12 +2,13 @@
 #pragma once
 
 #include <cmath>
+#include <memory>
 #include <span>
+#include <vector>
 
 #include "core/protocol/site_config.h"
 #include "model/city/city.h"
-#include "model/plant/hydraulics.h"
-#include "platform/support/worker_pool.h"
+#include "model/plant/native/decomposed_solver.h"
 
 namespace stormmesh {
 
@@ -33,13 +34,37 @@ struct ReleaseTimes {
   double failure_s = INFINITY;     // All hand over.
 };
 
-// `steps_mm_per_h` has the start of each step of uniform rain, in seconds, and its intensity. The model's
-// subcatchments produce the runoff, since pervious areas add much of it in a cloudburst.
-City make_storm_city(const City& city, std::span<const CurvePoint> steps_mm_per_h);
+using StormCheckpoint = native::DecomposedSolver::State;
 
-// Adds each link's flow to `link_volumes_m3`, unless that is empty.
-void advance_hydraulics(const City& city, std::span<const StoringSite> storing_sites, double start_s,
-                        double end_s, ReleaseTimes release, Hydraulics& hydraulics, WorkerPool& pool,
-                        std::span<double> link_volumes_m3 = {});
+// One solver for all storms of a city. The model's subcatchments produce the runoff, since pervious areas add
+// much of it in a cloudburst.
+class StormRunner {
+ public:
+  // Those of `full_sites` that are tanks start full. `city` must outlive this object.
+  StormRunner(const City& city, size_t thread_count, std::span<const StoringSite> full_sites = {});
+
+  // `steps_mm_per_h` has the start of each step of uniform rain, in seconds, and its intensity.
+  void select_rain(std::span<const CurvePoint> steps_mm_per_h);
+  // Sets `link_volumes_m3` to what each link passes, unless that is empty. With several threads it may throw
+  // native::HaloError.
+  void advance_to(double end_s, std::span<const StoringSite> storing_sites, ReleaseTimes release = {},
+                  std::span<double> link_volumes_m3 = {});
+  // As advance_to(). Returns the flooding in that time, by node.
+  std::vector<double> measure_floods_m3(double end_s, std::span<const StoringSite> storing_sites,
+                                        ReleaseTimes release, std::span<double> link_volumes_m3 = {});
+  size_t get_thread_count() const { return thread_count_; }
+  int64_t compute_inflow_ml() const { return solver_->compute_ledger().inflow_ml; }
+
+  StormCheckpoint save_checkpoint() { return solver_->save_state(); }
+  // `checkpoint` may be from another runner of the same city and thread count.
+  void restore_checkpoint(const StormCheckpoint& checkpoint) { solver_->restore_state(checkpoint); }
+  void restore_initial_state() { solver_->restore_state(initial_state_); }
+
+ private:
+  const City& city_;
+  size_t thread_count_;
+  std::unique_ptr<native::DecomposedSolver> solver_;
+  StormCheckpoint initial_state_;
+};
 
 }  // namespace stormmesh

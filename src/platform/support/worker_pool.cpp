@@ -6,6 +6,8 @@
 #include <fstream>
 #include <utility>
 
+#include "platform/support/spin_pause.h"
+
 namespace stormmesh {
 namespace {
 
@@ -22,9 +24,7 @@ constexpr size_t kMaxDefaultThreadCount = 8;
 template <typename Condition>
 bool spin_until(int spin_count, const Condition& is_met) {
   for (int spin = 0; spin < spin_count && !is_met(); ++spin) {
-#ifdef __x86_64__
-    __builtin_ia32_pause();
-#endif
+    pause_spin_loop();
   }
   return is_met();
 }

@@ -54,6 +54,9 @@ class LateralInflows {
   const Aquifers& get_aquifers() const { return aquifers_; }
   void add_runon(uint32_t subcatchment, float volume_m3) { runoff_.add_runon(subcatchment, volume_m3); }
 
+  // Must follow a restore into an object that has run, since the state has only a part of those flows.
+  void invalidate_patterned_flows() { patterned_hour_ = INT64_MIN; }
+
   void transfer_state(auto& archive) {
     archive.transfer(weather_.rain_mps);
     archive.transfer(steady_flows_m3s_);

@@ -4,7 +4,6 @@
 #include <utility>
 
 namespace stormmesh::native {
-namespace {
 
 std::vector<uint32_t> order_nodes_depth_first(const City& city) {
   const Model& model = city.model;
@@ -28,11 +27,9 @@ std::vector<uint32_t> order_nodes_depth_first(const City& city) {
   return order;
 }
 
-}  // namespace
-
-Layout::Layout(const City& city)
+Layout::Layout(const City& city, std::vector<uint32_t> node_order)
     : store_by_node(city.model.nodes.size()),
-      node_by_store(order_nodes_depth_first(city)),
+      node_by_store(std::move(node_order)),
       slot_by_link(city.model.links.size()) {
   const Model& model = city.model;
   std::vector<uint32_t> conduits;

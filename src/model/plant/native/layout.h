@@ -14,7 +14,8 @@ namespace stormmesh::native {
 // Connected nodes are near each other, so a slice of the arrays is a district of the city. Slots hold the
 // conduits and then the orifices, in whole blocks, and then the other links.
 struct Layout {
-  explicit Layout(const City& city);
+  // `node_order` becomes `node_by_store`. It decides the order in which overdrafts are cut.
+  Layout(const City& city, std::vector<uint32_t> node_order);
 
   size_t get_store_count() const { return node_by_store.size(); }
   size_t get_slot_count() const { return link_by_slot.size(); }
@@ -36,6 +37,9 @@ struct Layout {
   size_t first_orifice_slot = 0;
   size_t first_structure_slot = 0;
 };
+
+// In preorder, along links in either direction.
+std::vector<uint32_t> order_nodes_depth_first(const City& city);
 
 // Whether the solver swaps the link's ends, as it does to make every conduit fall.
 bool is_reversed(const Model& model, const Link& link);

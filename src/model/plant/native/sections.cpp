@@ -92,6 +92,14 @@ Sections::Sections(const Model& model) : geometry_by_link_(model.links.size(), k
   }
 }
 
+Sections Sections::select_links(std::span<const uint32_t> links) const {
+  Sections selection = *this;
+  selection.geometry_by_link_.resize(links.size());
+  std::ranges::transform(links, selection.geometry_by_link_.begin(),
+                         [this](uint32_t link) { return geometry_by_link_[link]; });
+  return selection;
+}
+
 void Sections::append_depth_tables(const SectionGeometry& geometry) {
   const double full_depth_m = geometry.get_full_depth_m();
   for (size_t index = 0; index < kTableSize; ++index) {

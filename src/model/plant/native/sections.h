@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "model/city/cross_section.h"
@@ -18,6 +19,10 @@ inline bool is_true_conduit(const Link& link) {
 class Sections {
  public:
   explicit Sections(const Model& model);
+
+  // The sections of a model that has only `links` of this one, in that order. Built from that model, they
+  // could differ, since the first of several similar shapes supplies the table.
+  Sections select_links(std::span<const uint32_t> links) const;
 
   const SectionGeometry& get_geometry(uint32_t link) const { return geometries_[geometry_by_link_[link]]; }
   // Conduits whose sections differ only in size share their rows of the tables.

@@ -22,6 +22,13 @@ Settings::Settings(const Model& model)
   }
 }
 
+void Settings::set_control(uint32_t link, const LinkControl& control) {
+  settings_[link] = control.setting;
+  authorities_[link] = control.authorities;
+  motions_[link].rule_target = control.rule_target;
+  start_motion(link, control.target, control.rate_per_s);
+}
+
 void Settings::drive(uint32_t link, float target, float rate_per_s) {
   authorities_[link] |= kDriverAuthority;
   start_motion(link, std::clamp(target, 0.0F, 1.0F), rate_per_s);

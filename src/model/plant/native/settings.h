@@ -8,6 +8,15 @@
 
 namespace stormmesh::native {
 
+// All dynamic state of one link's setting, but for the time of its last switch, which only rules read.
+struct LinkControl {
+  float setting;
+  float target;
+  float rate_per_s;
+  float rule_target;
+  uint8_t authorities;
+};
+
 // The setting of every link, by the model's index, and who moves it. In falling authority: a controller
 // that drives the link, a control rule, and a pump's start and stop depths.
 class Settings {
@@ -21,6 +30,12 @@ class Settings {
   // When the link last opened or closed.
   int64_t get_switch_time_ms(uint32_t link) const { return motions_[link].switch_time_ms; }
   bool follows_depths(uint32_t link) const { return authorities_[link] == 0; }
+
+  LinkControl get_control(uint32_t link) const {
+    const Motion& motion = motions_[link];
+    return {settings_[link], motion.target, motion.rate_per_s, motion.rule_target, authorities_[link]};
+  }
+  void set_control(uint32_t link, const LinkControl& control);
 
   // See Hydraulics::drive_link() and Hydraulics::release_link().
   void drive(uint32_t link, float target, float rate_per_s);

@@ -114,6 +114,14 @@ void Stores::refresh_depth(uint32_t store) {
   }
 }
 
+void Stores::select_segments() {
+  for (uint32_t store = 0; store < ranges_.size(); ++store) {
+    if (!is_outfall(store)) {
+      select_segment(store);
+    }
+  }
+}
+
 void Stores::select_segment(uint32_t store) {
   const float volume_m3 = static_cast<float>(volumes_ml_[store]) * float{1 / kMlPerM3};
   SegmentRange& range = ranges_[store];

@@ -12,6 +12,15 @@
 
 namespace stormmesh::native {
 
+// All dynamic state of one store.
+struct StoreState {
+  int64_t volume_ml;
+  float volume_m3;
+  float previous_volume_m3;
+  float depth_m;
+  StoreSignal signal;
+};
+
 // The water at each node in millilitres, and the depth that follows from it. An outfall's store holds
 // what crossed the boundary in the current step, and its depth is set from outside.
 class Stores {
@@ -34,6 +43,18 @@ class Stores {
   size_t get_begin(Slice slice) const { return slice.get_begin(blocks_.size()) * kLaneCount; }
   size_t get_end(Slice slice) const { return slice.get_end(blocks_.size()) * kLaneCount; }
 
+  StoreState get_state(uint32_t store) const {
+    return {volumes_ml_[store], volumes_m3_[store], previous_volumes_m3_[store], depths_m_[store],
+            signals_[store]};
+  }
+  void set_state(uint32_t store, const StoreState& state) {
+    volumes_ml_[store] = state.volume_ml;
+    volumes_m3_[store] = state.volume_m3;
+    previous_volumes_m3_[store] = state.previous_volume_m3;
+    depths_m_[store] = state.depth_m;
+    signals_[store] = state.signal;
+  }
+
   // For the initial state; call settle() afterwards.
   void fill_to_depth(uint32_t store, double depth_m);
   void set_outfall_depth(uint32_t store, float depth_m);
@@ -52,6 +73,9 @@ class Stores {
   // These need refresh_depth() once they are in range.
   void refresh_depths(std::vector<uint32_t>& stale_stores);
   void refresh_depth(uint32_t store);
+
+  // Follows a restore, so that the next step finds the same stores stale as it would have without one.
+  void select_segments();
 
   void transfer_state(auto& archive) {
     archive.transfer(volumes_ml_);

@@ -54,6 +54,11 @@ int64_t Transfers::sum_middle_volumes_ml() const {
   return std::accumulate(middle_volumes_ml_.begin(), middle_volumes_ml_.end(), int64_t{0});
 }
 
+void Transfers::clear_transfers() {
+  std::ranges::fill(from_transfers_ml_, 0);
+  std::ranges::fill(to_transfers_ml_, 0);
+}
+
 void Transfers::reset_totals() { std::ranges::fill(totals_ml_, 0); }
 
 void Transfers::plant_bugs() {

@@ -20,7 +20,13 @@ class Transfers {
   LinkArrays get_arrays(int64_t step_ms);
   float get_flow_m3s(uint32_t slot) const { return flows_m3s_[slot]; }
   void set_flow(uint32_t slot, float flow_m3s) { flows_m3s_[slot] = flow_m3s; }
+  std::span<const float> get_flows_m3s() const { return flows_m3s_; }
   int64_t get_middle_volume_ml(uint32_t slot) const { return middle_volumes_ml_[slot]; }
+  void set_middle_volume(uint32_t slot, int64_t volume_ml) { middle_volumes_ml_[slot] = volume_ml; }
+  // A stopped pump does not write its transfer, so these must follow a change of the flows from outside a
+  // step.
+  void clear_transfer(uint32_t slot) { from_transfers_ml_[slot] = to_transfers_ml_[slot] = 0; }
+  void clear_transfers();
   int64_t sum_middle_volumes_ml() const;
   // The sum of the transfers since reset_totals(). Conduits have none.
   int64_t get_total_ml(uint32_t slot) const { return totals_ml_[slot]; }
