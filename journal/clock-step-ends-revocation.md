@@ -1,7 +1,5 @@
 # A forward step of the wall clock ends a revocation (TC8)
 
-**Status.** Open.
-
 **Found by** a tester, at c8044460. Severity: medium. Source paths are under `src/`.
 
 **Promises.** CTL12 (control does not depend on the date), CTL15, AUD2.
@@ -10,4 +8,8 @@
 
 **Cause.** `RainPermit::restore_state` (`core/controller/control/rain_permit.cpp:83,89`) compares a logged date with the new clock, and allows only for a step backward. The shutdown record has the step.
 
-**Script.** `tests/known_bugs/scripts/clock_step_ends_revocation.py`.
+**Fix.** A boot adds the forward steps of the shutdown records to the end of the logged revocation.
+
+**What remains.** A clock that is set forward while the controller is down leaves no such record, and still shortens the revocation.
+
+**Test.** `RainPermitTest.ARevocationOutlastsAForwardStepOfTheClock`. The tester's script exits 0.

@@ -135,6 +135,23 @@ TEST_F(RainPermitTest, IsRevokedAtOnceAndForLongerByHeavierRain) {
   }
 }
 
+TEST_F(RainPermitTest, ARevocationOutlastsAForwardStepOfTheClock) {
+  constexpr int64_t kStepMs = 3'600'000;
+  ControllerStorage storage;
+  TestDisk disk;
+  EventLog log(config, storage.reset(), disk, 1);
+  log.handle_sample({});
+  set_levels(convert_to_rain_level(200));
+  ASSERT_EQ(get_state_after(10), PermitState::kRevokedByRain);
+  permit.log_state(log);
+  log.log_shutdown(time_ms, kStepMs);
+  permit = {};
+  permit.restore_state(log, time_ms += kStepMs);
+  set_levels(kRecentRain);
+  EXPECT_EQ(get_state_after(1700), PermitState::kRevokedByRain);
+  EXPECT_EQ(get_state_after(200), PermitState::kHeld);
+}
+
 TEST_F(RainPermitTest, AFarGaugeRevokesOnlyWhileTheNearOnesAreDryOrSilentAndNeverVouches) {
   set_levels(kRecentRain, kMaxRainLevel);
   EXPECT_EQ(get_state_after(600), PermitState::kHeld);

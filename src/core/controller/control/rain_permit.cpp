@@ -81,6 +81,8 @@ void RainPermit::restore_state(const EventLog& log, int64_t time_ms) {
     if (record->kind == RecordKind::kPermit) {
       logged_state_ = PermitState{record->detail};
       until_ms = record->amount + kLoggedRevocationStep.count();
+    } else if (record->kind == RecordKind::kShutdown) {
+      until_ms += std::clamp<int64_t>(record->amount, 0, kMaxRecordTimeMs);  // The clock was set forward.
     }
   }
   is_wet_ = logged_state_ == PermitState::kHeld || is_revoked(logged_state_);
