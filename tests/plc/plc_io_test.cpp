@@ -248,6 +248,17 @@ TEST_F(PlcIoTest, APauseBetweenTwoFailedSamplesIsNoFailureOfThePlc) {
   EXPECT_THAT(list_alarm_changes(AlarmCode::kPlcFailure), testing::ElementsAre(1));
 }
 
+TEST_F(PlcIoTest, ABootCountThatNoSiteCanReachIsOverwritten) {
+  create_station();
+  start_driven_pumps();
+  for (uint32_t expected_epoch = 2; const uint32_t boot_count : {UINT32_MAX, UINT32_MAX - 1}) {
+    plc->header.boot_count = boot_count;
+    EXPECT_EQ(boot_controller().epoch, expected_epoch);
+    EXPECT_EQ(plc->header.boot_count, expected_epoch++);
+    run_for(60s);
+  }
+}
+
 TEST_F(PlcIoTest, AReplacedPlcNeverLetsAnEpochRepeat) {
   create_station();
   start_driven_pumps();

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "core/plc/rain_counter.h"
+#include "core/protocol/clock_epochs.h"
 #include "core/protocol/order_program.h"
 #include "core/protocol/planted_bug.h"
 
@@ -250,9 +251,9 @@ RecordKey PlcIo::decode_synced_key(const PlcHeader& header) {
 }
 
 uint32_t PlcIo::decode_last_key_epoch(const PlcHeader& header) {
-  uint32_t epoch = header.synced_key.epoch;
+  uint32_t epoch = discard_impossible_epoch(header.synced_key.epoch);
   for (size_t index = 0; index < actuators_.size(); ++index) {
-    epoch = std::max(epoch, decode_status(index).last_key.epoch);
+    epoch = std::max(epoch, discard_impossible_epoch(decode_status(index).last_key.epoch));
   }
   return epoch;
 }
@@ -266,7 +267,8 @@ std::optional<uint32_t> PlcIo::read_last_epoch() {
   if (read_fault_) {
     return std::nullopt;
   }
-  return header_ ? std::max(header_->boot_count, decode_last_key_epoch(*header_)) : 0;
+  return header_ ? std::max(discard_impossible_epoch(header_->boot_count), decode_last_key_epoch(*header_))
+                 : 0;
 }
 
 std::optional<BootState> PlcIo::start_boot(uint32_t last_epoch) {
@@ -284,7 +286,7 @@ std::optional<BootState> PlcIo::start_boot(uint32_t last_epoch) {
   // A PLC may show a write only from its next scan, so an earlier call's write counts too.
   if (boot_count != written_epoch_ || written_epoch_ <= last_epoch ||
       is_bug_planted("require_immediate_write")) {
-    written_epoch_ = std::max(boot_count, last_epoch) + 1;
+    written_epoch_ = std::max(discard_impossible_epoch(boot_count), last_epoch) + 1;
     read_fault_ = client_.write_registers(layout_.control_block.value_or(0) + kBootCountOffset,
                                           encode_registers(written_epoch_, layout_.order),
                                           Instant(Duration(get_header_expiry_ms())));

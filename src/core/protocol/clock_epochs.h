@@ -14,6 +14,9 @@ inline constexpr uint32_t kFirstClockEpoch = 1'000'000;
 // The boots after the last known one that are allowed for when the clock cannot be used, and shown as gaps.
 inline constexpr uint32_t kUnseenEpochCount = 4;
 
+// No site or clock counts this far. A site that followed such a value could use up its epochs for good.
+constexpr uint32_t discard_impossible_epoch(uint32_t epoch) { return epoch <= INT32_MAX ? epoch : 0; }
+
 // Above every epoch of a site that boots less than once a second, unless the clock has been set back.
 constexpr uint32_t choose_clock_epoch(int64_t now_ms, uint32_t last_known_epoch) {
   const uint32_t epoch = std::max(
