@@ -176,6 +176,15 @@ def test_faults_and_orders_keep_their_times_and_are_never_cut(tmp_path):
     assert_mesh_is_within_scatter(scenario, tmp_path)
 
 
+def test_an_override_that_an_outage_delays_is_not_cut(tmp_path: Path) -> None:
+    tables = (f'[[fault]]\nkind = "historian_outage"\nstart_s = {3600 * 40}\nduration_s = {3600 * 50}\n'
+              f'[[operator]]\naction = "override"\nasset = "GATE"\ntime_s = {3600 * 41}\nby = "operator"\n'
+              f"setting = 0.5\nfor_s = {3600 * 100}\n")
+    run_parallel_study(write_scenario(tmp_path, tables=tables), tmp_path / "out")
+    starts_h = [int(path.name.split("-")[1]) for path in tmp_path.glob("out/segments/results/*.json")]
+    assert len(starts_h) > 4 and not any(40 <= hour <= 190 for hour in starts_h)
+
+
 def test_water_that_is_held_at_the_end_is_judged_after_it_has_drained(tmp_path):
     scenario = write_scenario(tmp_path, showers=[*SHOWERS[:3], (98, 12)], duration_h=99.5)
     storage = run_parallel_study(scenario, tmp_path / "out")["harm"]["checks"][-1]

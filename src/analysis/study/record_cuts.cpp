@@ -31,9 +31,14 @@ struct Candidate {
   int64_t dry_ms = 0;  // Since the last rain, fault or order.
 };
 
-int64_t find_order_end_ms(const Scenario& scenario, const OperatorEvent& order, int64_t duration_ms) {
+// An override counts from when the historian takes it, which `faults` can delay until they end.
+int64_t find_order_end_ms(const Scenario& scenario, const OperatorEvent& order,
+                          std::span<const RainInterval> faults, int64_t duration_ms) {
   if (order.action != OperatorAction::kLockout) {
-    return convert_to_ms(order.time_s + order.for_s);
+    const int64_t time_ms = convert_to_ms(order.time_s);
+    const auto fault = std::ranges::upper_bound(faults, time_ms, {}, &RainInterval::end_ms);
+    const bool is_delayed = fault != faults.end() && fault->start_ms <= time_ms;
+    return (is_delayed ? fault->end_ms : time_ms) + convert_to_ms(order.for_s);
   }
   int64_t end_ms = duration_ms;
   for (const OperatorEvent& release : scenario.operator_events) {
@@ -48,13 +53,16 @@ int64_t find_order_end_ms(const Scenario& scenario, const OperatorEvent& order, 
 
 // A segment starts with healthy sites and no orders, so faults and orders exclude a cut as rain does.
 std::vector<RainInterval> list_busy_intervals(const City& city, std::vector<RainInterval> intervals) {
+  std::vector<RainInterval> faults;
   for (const Fault& fault : city.scenario.faults) {
-    intervals.push_back({convert_to_ms(fault.start_s), convert_to_ms(fault.start_s + fault.duration_s) + 1});
+    faults.push_back({convert_to_ms(fault.start_s), convert_to_ms(fault.start_s + fault.duration_s) + 1});
   }
+  faults = unite_intervals(std::move(faults)).intervals;
+  intervals.insert(intervals.end(), faults.begin(), faults.end());
   for (const OperatorEvent& order : city.scenario.operator_events) {
     intervals.push_back(
         {convert_to_ms(order.time_s),
-         find_order_end_ms(city.scenario, order, convert_to_ms(city.model.options.duration_s)) + 1});
+         find_order_end_ms(city.scenario, order, faults, convert_to_ms(city.model.options.duration_s)) + 1});
   }
   return unite_intervals(std::move(intervals)).intervals;
 }
