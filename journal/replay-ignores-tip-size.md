@@ -1,7 +1,5 @@
 # `replay` ignores the gauges' `tip_mm`, and understates what control would save (TT8)
 
-**Status.** Open.
-
 **Found by** a tester, at c8044460. Severity: low to medium. Source paths are under `src/`.
 
 **Promises.** RPL1, RPL2.
@@ -13,4 +11,8 @@ The script aligns the period with the records' minutes, as at speed 1; other ali
 **Cause.** The record is smoothed within half of the scenario's tip, 0.2 mm by default (`analysis/replay/replay_model.cpp:131`). Each real tip stays a burst,
 which revokes the simulated sites.
 
-**Script.** `tests/known_bugs/scripts/replay_ignores_gauge_tip_size.py`
+**Fix.** The replay uses the largest tip of the deployment's gauges if that exceeds the scenario's, both to smooth the record and for the simulated gauges.
+
+**Cost.** Among mixed gauges, the finer ones are smoothed by up to half of the largest tip.
+
+**Test.** `test_the_tips_of_a_coarse_gauge_revoke_no_simulated_permit`. Of a true saving of 1,004 m3, `mesh` showed 817 before and shows 1,004 now. In the tester's script it saves 224 m3, and the real controllers 244.

@@ -72,6 +72,8 @@ CASES = {
     "partition": format_fault("partition", 3600, 1800, sites=["N3", "N7"]),
     "dead_sensor": format_fault("sensor_zero", 3600, 3600),
     "lockout": format_orders("lockout", 300) + format_orders("release", 5400),
+    "locked_override": (format_orders("override", 300, "setting = 0\nfor_s = 20000\n")
+                        + format_orders("lockout", 600)),
     "override": format_orders("override", 600, "setting = 0.1\nfor_s = 7200\n"),
 }
 
@@ -88,6 +90,13 @@ def test_the_saving_follows_what_happened(pilot, name):  # noqa: F811
     assert operated_ml == pytest.approx(true_ml, rel=0.01)
     assert passive_ml - operated_ml == pytest.approx(true_passive_ml - true_ml, abs=0.005 * true_passive_ml)
     assert ("interruption" in list_qualifications(replay)) == ("[[fault]]" in CASES[name])
+
+
+def test_the_tips_of_a_coarse_gauge_revoke_no_simulated_permit(pilot):  # noqa: F811
+    replace_text(pilot.path / "field.toml", "tip_mm = 0.2", "tip_mm = 1")
+    replay, true_ml, true_passive_ml = replay_run(pilot, "[sensors]\nrain_tip_mm = 1\n")
+    mesh_ml, passive_ml = (replay["cases"][case]["river_spill_ml"] for case in ("mesh", "passive"))
+    assert passive_ml - mesh_ml > 0.9 * (true_passive_ml - true_ml) > 0
 
 
 def test_dry_weather_before_a_plc_fails_is_no_gap_in_the_rain(pilot):  # noqa: F811

@@ -205,11 +205,17 @@ void replace_settings(TimeRange range, std::vector<ActuatorSetting> replacements
 
 void follow_positions(uint32_t actuator, const Immobility& immobility, ActuatorLog& log) {
   const TimeRange range = immobility.range;
+  const auto next = std::ranges::lower_bound(log.commands, range.from_ms, {}, &ActuatorSetting::time_ms);
+  const bool follows_operator =
+      next != log.commands.begin() && (std::prev(next)->cause == SettingCause::kOverride ||
+                                       std::prev(next)->cause == SettingCause::kImmobileByOperator);
   std::vector<ActuatorSetting> measured;
   for (const auto& [time_ms, position, is_rounded] : select_positions(log.positions, range)) {
     if (measured.empty() || std::abs(measured.back().position.value_or(0) - position) > kPositionTolerance) {
-      measured.push_back(
-          {measured.empty() ? range.from_ms : time_ms, actuator, position, SettingCause::kImmobile});
+      // Only a crew moves an actuator that is locked out.
+      const bool is_by_operator = follows_operator || (immobility.is_lockout && !measured.empty());
+      measured.push_back({measured.empty() ? range.from_ms : time_ms, actuator, position,
+                          is_by_operator ? SettingCause::kImmobileByOperator : SettingCause::kImmobile});
     } else if (!is_rounded) {
       measured.back().position = position;  // Half a percent is much of a throttled gate's flow.
     }

@@ -14,7 +14,8 @@ namespace stormmesh {
 enum class SettingCause : uint8_t {
   kControl,
   kOverride,
-  kImmobile,  // Stuck or locked out, so that no level switch moves it either.
+  kImmobile,            // Stuck or locked out, so that no level switch moves it either.
+  kImmobileByOperator,  // The same, where an override or a crew has put it.
 };
 
 // It holds until the next one of its actuator.

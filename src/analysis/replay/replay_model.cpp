@@ -50,6 +50,14 @@ std::vector<GaugeRecord> place_recorded_gauges(const RecordedPeriod& period,
   return records;
 }
 
+double find_largest_tip_mm(const Deployment& deployment) {
+  double tip_mm = 0;
+  for (const ControllerConfig& site : deployment.load_sites()) {
+    tip_mm = std::max<double>(tip_mm, site.modbus.rain_gauge ? site.modbus.rain_gauge->tip_mm : 0);
+  }
+  return tip_mm;
+}
+
 // `model` starts kReplayLeadMs before the period.
 std::vector<std::string> list_expired_series(const Model& model) {
   std::set<uint32_t> indices;
@@ -81,10 +89,10 @@ std::vector<RainInterval> list_wet_intervals(const Model& model, int64_t duratio
   return intervals.empty() ? std::vector<RainInterval>{{0, duration_ms}} : intervals;
 }
 
-// A stuck or locked gate stands where control had put it, so without control it would stand elsewhere.
+// Without control, a gate that is stuck or locked where control had put it would stand elsewhere.
 ActuatorSetting remove_control(ActuatorSetting setting, bool is_pump) {
   const bool is_kept =
-      setting.cause == SettingCause::kOverride || (setting.cause == SettingCause::kImmobile && is_pump);
+      setting.cause != SettingCause::kControl && (setting.cause != SettingCause::kImmobile || is_pump);
   return is_kept ? setting : ActuatorSetting{setting.time_ms, setting.actuator};
 }
 
@@ -120,6 +128,8 @@ ReplayModel make_replay_model(const Deployment& deployment, const std::filesyste
   ReplayModel model{load_city(scenario_path.empty() ? std::filesystem::path(record.scenario) : scenario_path,
                               {.treatment = record.treatment, .skips_rain = true})};
   make_hydraulics(model.scenario_city, PlantBackend::kNative, PlantUse::kControlled);  // Throws if it cannot.
+  double& tip_mm = model.scenario_city.scenario.sensors.rain_tip_mm;
+  tip_mm = std::max(tip_mm, find_largest_tip_mm(deployment));
   const std::vector<SiteIndex> site_indices = match_sites(model.scenario_city, period);
   const std::vector<GaugeRecord> gauge_records = place_recorded_gauges(period, site_indices, model);
 

@@ -31,7 +31,7 @@ class SettingPlayer {
         plant_.record_heartbeat(drive.site);
       }
       if (setting.position == (drive.is_driven ? std::optional(drive.target) : std::nullopt) ||
-          (setting.cause != SettingCause::kImmobile &&
+          (setting.cause < SettingCause::kImmobile &&
            is_opposed(setting, actuators.get_readings()[drive.reading].level_switch))) {
         continue;
       }
