@@ -7,14 +7,14 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 
 | ids | state | test or entry |
 | --- | --- | --- |
-| CL7, CL11, CL12, CN16, TC8, TT1 | open | script |
+| CL7, CL11, CL12, CN16, TT1 | open | script |
 | CL6, CL8, CN12, TC4, TC9, TC13 | open | script |
 | CN21, LM2, LM6, LM9, OR2, OR4, OR6, TC10 | open | script |
-| LH2, LH11, LM3, LM5, TC14, TT11 | open | script |
+| LH2, LH11, LM3, LM5, TT11 | open | script |
 | MP1, MP6, MT6, TT6, TT7 | open | script |
 | CN17, DB1, DB2, DB3, LM4, TL5, TL10 | open | script |
 | KL5, KL6, R2 | open | script |
-| LM8, MT7, TT4, TT5, TT8, TT9, TT10 | open | script |
+| LM8, MT7, TT5, TT9 | open | script |
 | VC3 | open | script; [old-disk-without-control-block](old-disk-without-control-block.md) |
 | VC6 | open | script; [loans-flood-a-long-shared-pipe](loans-flood-a-long-shared-pipe.md) |
 | VO4 | open | script; [healed-historian-takes-revoked-records](healed-historian-takes-revoked-records.md) |
@@ -150,3 +150,8 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | VR3 | fixed | [weather-of-merged-spills](weather-of-merged-spills.md) |
 | VR4 | fixed | [pending-consequence-pages](pending-consequence-pages.md) |
 | VR6 | partly fixed | [false-lead-of-an-ended-boot](false-lead-of-an-ended-boot.md); left: a correction with a reboot of the historian's machine |
+| TT4 | fixed | [replay-charges-lockout-to-control](replay-charges-lockout-to-control.md) |
+| TT8 | fixed | [replay-ignores-tip-size](replay-ignores-tip-size.md) |
+| TT10 | fixed | [study-cuts-delayed-override](study-cuts-delayed-override.md) |
+| TC8 | fixed | [clock-step-ends-revocation](clock-step-ends-revocation.md) |
+| TC14 | fixed | [boot-count-overflow](boot-count-overflow.md) |
