@@ -54,6 +54,7 @@ int64_t find_order_end_ms(const Scenario& scenario, const OperatorEvent& order,
 // A segment starts with healthy sites and no orders, so faults and orders exclude a cut as rain does.
 std::vector<RainInterval> list_busy_intervals(const City& city, std::vector<RainInterval> intervals) {
   std::vector<RainInterval> faults;
+  faults.reserve(city.scenario.faults.size());
   for (const Fault& fault : city.scenario.faults) {
     faults.push_back({convert_to_ms(fault.start_s), convert_to_ms(fault.start_s + fault.duration_s) + 1});
   }
