@@ -1,5 +1,5 @@
 // An override that a peer may be sending is pending for as long as it can start.
-#include "orders/order_fixture.h"
+#include "orders/operator_fixture.h"
 
 namespace stormmesh::test {
 namespace {
@@ -43,6 +43,50 @@ TEST_F(PeerOverride, ItIsPendingUntilItsWithdrawalHasReachedItsSite) {
   EXPECT_THAT(read_states(), ElementsAre(OrderState::kPending));
   network.alter_packet = nullptr;
   expect_refusal_by_site();
+}
+
+// The site is down, so its answer to the withdrawal is outstanding.
+class ReplacedOverride : public OperatorFixture {
+ protected:
+  ReplacedOverride() {
+    target.stop();
+    EXPECT_TRUE(run_until([&] { return repeat_submission(client).is_replicated; }));
+    network.peer_indices = {1};
+  }
+
+  void restart_historian(int64_t step_ms) {
+    network.historian.reset();
+    network.start_historian(step_ms);
+    catch_up();
+  }
+
+  void expect_pending_until_site_returns() {
+    ASSERT_EQ(read_states().size(), 2);
+    ASSERT_THAT(read_states(), testing::Contains(OrderState::kUnknown));
+    network.run_for(60);
+    for (int count = 0; count < 12; ++count) {
+      ASSERT_EQ(repeat_submission(client).state, OrderState::kPending);
+      network.run_for(5);
+    }
+    target.boot();
+    const uint32_t id = wait_for_final_answer(client).order_id;
+    EXPECT_FALSE(run_until([&] { return read_order_set(target.actuator).contains(id); }));
+  }
+
+  Client client = start_client(OrderAction::kOverride);
+};
+
+TEST_F(ReplacedOverride, ItsCommandWaitsAtAHistorianWhoseClockIsAhead) {
+  ++network.historian_clock_id;
+  restart_historian(7'200'000);
+  ASSERT_TRUE(repeat_order(OrderAction::kOverride, 7200));
+  expect_pending_until_site_returns();
+}
+
+TEST_F(ReplacedOverride, ItsCommandWaitsAcrossARestartOfItsHistorian) {
+  ASSERT_TRUE(repeat_order(OrderAction::kOverride, 7200));
+  restart_historian(0);
+  expect_pending_until_site_returns();
 }
 
 }  // namespace

@@ -359,7 +359,7 @@ class Historian::Implementation {
     return is_outdated || (order.action == OrderAction::kLockout && order.state != OrderState::kPending &&
                            !confirm_view(now_ms))
                ? OrderState::kPending
-               : archive.get_orders().get_entry(actuator).get_answered_state(now_ms, order);
+               : archive.get_orders().get_answered_state(now_ms, order);
   }
 
   // Throws InputError, but never for an order that has been taken.

@@ -47,6 +47,8 @@ class OrderQueue {
   // The stored order that a valid `request` repeats, or null. If only its site's log had it, it is now
   // authentic.
   const StoredOrder* match_request(int64_t now_ms, const OrderRequest& request, bool is_entry_current);
+  // See ActuatorOrders::get_answered_state. It also allows for the clocks and attempts of other historians.
+  OrderState get_answered_state(int64_t now_ms, const StoredOrder& order) const;
   // Whether this boot took the order, as opposed to reading or restoring it.
   bool is_new(ActuatorId actuator, uint32_t id) const {
     return first_sent_times_ms_.contains({actuator, id});
@@ -130,6 +132,7 @@ class OrderQueue {
   void withdraw_override(const StoredOrder& order);
   void withdraw_unconfirmed_order(const StoredOrder& order);
   void disown_override(StoredOrder& order) const;
+  int64_t compute_max_expiry_ms(const StoredOrder& order) const;
   void track_orphan(int64_t now_ms, const StoredOrder& order);
   void link_successor(ActuatorId actuator, uint32_t target_id, uint32_t successor_id, bool needs_copy);
   void link_release_targets(int64_t now_ms, const OrderRequest& request, const StoredOrder& release);

@@ -160,6 +160,22 @@ void OrderQueue::disown_override(StoredOrder& order) const {
   }
 }
 
+// On this boot's clock, for an override whose dates may be of another.
+int64_t OrderQueue::compute_max_expiry_ms(const StoredOrder& order) const {
+  const auto found = found_times_ms_.find({get_actuator(order), order.id});
+  return (found != found_times_ms_.end() ? found->second : options_.boot_ms) + order.expires_at_ms -
+         order.submitted_ms;
+}
+
+OrderState OrderQueue::get_answered_state(int64_t now_ms, const StoredOrder& order) const {
+  const ActuatorOrders& entry = actuators_.at(get_actuator(order));
+  // A peer or an earlier boot may have sent it just before it was withdrawn.
+  const bool may_start = has_peers() && order.action == OrderAction::kOverride &&
+                         entry.may_take_effect(order) &&
+                         now_ms < compute_max_expiry_ms(order) + kMaxAcknowledgementDelayMs;
+  return may_start ? OrderState::kPending : entry.get_answered_state(now_ms, order);
+}
+
 void OrderQueue::track_orphan(int64_t now_ms, const StoredOrder& order) {
   if (is_orphan(now_ms, order)) {
     orphan_times_ms_.try_emplace({get_actuator(order), order.id}, now_ms);
@@ -216,10 +232,7 @@ void OrderQueue::withdraw_abandoned_orders(int64_t now_ms, const OrderView& view
                             (has_peers() || order.is_sent_by_peer() ||
                              (entry.get_held_orders().ids[0] != 0 && entry.may_take_effect(order)));
     orphan->second = is_waiting ? orphan->second : now_ms;
-    const auto found = found_times_ms_.find(orphan->first);
-    const int64_t max_expiry_ms = (found != found_times_ms_.end() ? found->second : options_.boot_ms) +
-                                  order.expires_at_ms - order.submitted_ms;
-    const bool has_expired = order.is_sent_by_peer() && now_ms >= max_expiry_ms;
+    const bool has_expired = order.is_sent_by_peer() && now_ms >= compute_max_expiry_ms(order);
     if (!view.is_current(actuator.site) || (!has_expired && now_ms < orphan->second + kOrphanTimeoutMs)) {
       ++orphan;
     } else if (!has_expired && order.is_sent_by_peer() && order.is_authentic) {
