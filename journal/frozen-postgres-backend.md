@@ -14,4 +14,19 @@
 
 **Tests.** `Postgres.ACancellableReaderTimesOutAtAFrozenBackend` and `Postgres.ARunningHistorianAwaitsAScanButTimesOutAtAFrozenBackend`. `Postgres.AStatementMayTakeLongerThanTheReplyTimeout` guards the other side.
 
-**Left open.** A backend that freezes in a migration, a historian's scan or a command is still awaited, as is one that freezes in the few statements that open a store. The watchdog ends a historian's wait, and the operator a command's.
+## The statements that were still renewed
+
+A backend that froze in a migration, a historian's scan, a command or the opening of a store was still awaited until the program was ended.
+
+| option | verdict |
+| --- | --- |
+| `pg_stat_progress_create_index`, or a change of `wait_event` | neither moves during a sort, and the other statements have no counter |
+| a `statement_timeout` that doubles at each retry, as proof of life | repeats up to half of the work, and destroys a cursor |
+| cap the renewals by the size of the database (chosen) | no size is too large, and every wait ends |
+
+**Fix.** The statements that open a store are never renewed, so they fail after 30 s. Any other is renewed until it has run for 30 s plus 1 s for each MB of `pg_database_size`.
+The slowest migration measured, with 1 ms added to each read, took 45 s for 3 million records, or about 700 MB. That is 15 times faster than the cap.
+
+**Test.** `Postgres.ARenewedTimeoutEndsAtAFrozenBackend` sees the statement fail after 60 s, where the old code still waited. The opening has no test of its own, since its statements cannot be frozen on cue.
+
+**Left open.** The cap is hours on a large store: 3.6 for 13 GB. The watchdog still ends a historian's wait sooner.

@@ -176,6 +176,14 @@ TEST(Postgres, ACancellableReaderTimesOutAtAFrozenBackend) {
                                    [&] { connection.scan_query(kSleepStatement, [](const Row&) {}); });
 }
 
+// A migration and a command renew the timeout of every statement.
+TEST(Postgres, ARenewedTimeoutEndsAtAFrozenBackend) {
+  const PostgresServer server;
+  Database database(server.get_uri(), StoreAccess::kHistorian);
+  Connection& connection = database.get_connection();
+  expect_timeout_at_frozen_backend(server, connection, [&] { connection.execute(kSleepStatement); });
+}
+
 TEST(Postgres, ARunningHistorianAwaitsAScanButTimesOutAtAFrozenBackend) {
   const PostgresServer server;
   Database database(server.get_uri(), StoreAccess::kHistorian);

@@ -31,11 +31,13 @@ SELECT pid, CAST(extract(epoch FROM backend_start) * 1e6 AS BIGINT) FROM pg_stat
 WHERE pid = pg_backend_pid())sql";
 
 // A process that waits for its client has lost the connection. A commit may wait for a connected standby for
-// as long as the transaction took, since the standby has to write as much.
+// as long as the transaction took, since the standby has to write as much. A frozen process is `active`
+// too, so a statement gets 30 s and the time to process the whole database at 1 MB/s.
 constexpr const char* kSelectWorkingProcess = R"sql(
 SELECT FROM pg_stat_activity
 WHERE pid = $1 AND CAST(extract(epoch FROM backend_start) * 1e6 AS BIGINT) = $2
   AND state = 'active' AND wait_event_type IS DISTINCT FROM 'Client'
+  AND extract(epoch FROM now() - query_start) < 30 + pg_database_size(datid) / 1e6
   AND (wait_event IS DISTINCT FROM 'SyncRep'
        OR (now() - query_start < query_start - xact_start AND EXISTS (SELECT FROM pg_stat_replication))))sql";
 
@@ -116,7 +118,8 @@ Parameter::Parameter(const SqlValue& value) {
 void Session::Deleter::operator()(pg_conn* handle) const { LIBPQ(PQfinish)(handle); }
 
 // libpq takes the last value of each keyword, so the URI overrides these defaults.
-Session::Session(const PostgresUri& uri, StoreAccess access) : uri_(uri), access_(access) {
+Session::Session(const PostgresUri& uri, StoreAccess access, TimeoutRenewal renewal)
+    : uri_(uri), access_(access) {
   const std::array<const char*, 6> keywords{"fallback_application_name", "connect_timeout",
                                             "tcp_user_timeout", "target_session_attrs", "dbname"};
   const std::array<const char*, 6> values{"stormmesh", "5", "15000", get_server_role(access),
@@ -134,7 +137,7 @@ Session::Session(const PostgresUri& uri, StoreAccess access) : uri_(uri), access
   const Result process = query(kSelectProcess, {});
   process_id_ = process.get_integer(0, 0);
   start_us_ = process.get_integer(0, 1);
-  renewal_ = TimeoutRenewal::kAllStatements;
+  renewal_ = renewal;
 }
 
 void Session::handle_notice(void* session, const pg_result* notice) {
@@ -286,8 +289,7 @@ bool Session::is_server_working() {
     return false;
   }
   try {
-    Session probe(uri_, access_);
-    probe.renewal_ = TimeoutRenewal::kNone;
+    Session probe(uri_, access_, TimeoutRenewal::kNone);
     probe.is_cancelled_ = is_cancelled_;
     return probe.query(kSelectWorkingProcess, std::array{Parameter(process_id_), Parameter(start_us_)})
                .get_row_count() > 0;

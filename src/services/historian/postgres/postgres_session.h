@@ -1,5 +1,6 @@
 // One libpq connection, with a timeout on every wait. Within the TimeoutRenewal, the timeout is renewed for
-// as long as a second connection finds the server at work on the statement, so it limits no statement's size.
+// as long as a second connection finds the server at work on the statement, up to a limit that grows with
+// the database.
 // After any failure the connection is closed, which rolls back its transaction, and every later call fails
 // too.
 //
@@ -78,7 +79,8 @@ enum class TimeoutRenewal : uint8_t { kAllStatements, kScans, kNone };
 class Session {
  public:
   // Tries the hosts of `uri` in turn, until one is in the role that `access` needs.
-  Session(const PostgresUri& uri, StoreAccess access);
+  Session(const PostgresUri& uri, StoreAccess access,
+          TimeoutRenewal renewal = TimeoutRenewal::kAllStatements);
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
 
