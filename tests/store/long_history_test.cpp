@@ -15,6 +15,7 @@ namespace {
 using testing::Contains;
 using testing::ElementsAre;
 using testing::Not;
+using testing::Pair;
 
 constexpr int64_t kReadingPeriodMs = 900'000;
 
@@ -47,6 +48,18 @@ void commit_times(TestHistorian& store, int commit_count) {
 int64_t query_store(const StoreLocation& location, const std::string& sql) {
   Database database(location, StoreAccess::kReadOnly);
   return query_integer(database, sql);
+}
+
+// The rows of `table` that PostgreSQL reads for `action`, which uses `database`.
+int64_t count_fetched_rows(Database& database, std::string_view table, const std::function<void()>& action) {
+  const std::string sql = fmt::format(
+      "SELECT seq_tup_read + idx_tup_fetch FROM pg_stat_xact_user_tables WHERE relname = '{}'", table);
+  database.get_connection().begin_snapshot();
+  const int64_t first_count = query_integer(database, sql);
+  action();
+  const int64_t row_count = query_integer(database, sql) - first_count;
+  database.execute("COMMIT");
+  return row_count;
 }
 
 std::vector<StoredRecord> read_period(const StoreLocation& location, TimeRange period) {
@@ -130,6 +143,80 @@ TEST_P(LongHistory, APeriodHasTheRecordsFromItsStartUpToItsEnd) {
   std::erase_if(records, [&](const StoredRecord& stored) { return !period.contains(stored.record.time_ms); });
   EXPECT_EQ(records.size(), 2 * 2049);
   EXPECT_EQ(read_period(store.location, period), records);
+}
+
+// A restore stores the records by site, and a site's clock may be set back between its boots.
+TEST(PostgresHistory, APeriodReadsOnlyItsRowsInAnyOrderOfInsertion) {
+  const PostgresServer server;
+  { const TestHistorian store{server.get_uri()}; }
+  std::vector<StoredRecord> records;
+  for (const SiteIndex site : {1, 0}) {
+    for (uint32_t index = 0; index < 20'000; ++index) {
+      records.push_back({site,
+                         {{1 + index / 10'000, 1 + index % 10'000},
+                          index % 10'000 * kReadingPeriodMs,
+                          index % 2 == 0 ? RecordKind::kRain : RecordKind::kMode}});
+    }
+  }
+  Database database(server.get_uri(), StoreAccess::kReadWrite);
+  database.get_records().insert_records(records);
+  const TimeRange period{5000 * kReadingPeriodMs, 5010 * kReadingPeriodMs};
+  std::erase_if(records, [&](const StoredRecord& stored) { return !period.contains(stored.record.time_ms); });
+  std::ranges::stable_sort(records, {}, &StoredRecord::site);
+  EXPECT_EQ(read_period(server.get_uri(), period), records);
+  for (const char* sql : {"SELECT", "ANALYZE"}) {
+    database.execute(sql);
+    for (const auto& [filter, expected_count] :
+         {std::pair{RecordFilter{.period = period}, 40},
+          {{.kind = RecordKind::kRain, .period = period}, 20},
+          {{.first_site = 1, .last_site = 1, .period = period, .keys = {{2, 0}, kMaxRecordKey}}, 10}}) {
+      int record_count = 0;
+      EXPECT_LE(count_fetched_rows(database, "record_rows",
+                                   [&, &filter = filter] {
+                                     database.scan_records(filter,
+                                                           [&](const StoredRecord&) { ++record_count; });
+                                   }),
+                2 * expected_count + 5);
+      EXPECT_EQ(record_count, expected_count);
+    }
+  }
+}
+
+class AlarmHistory : public StoreFixture {};
+
+STORMMESH_TEST_BOTH_STORES(AlarmHistory);
+
+TEST_P(AlarmHistory, TheCurrentActionsAreFoundWithoutReadingTheOthers) {
+  using enum AlarmActionKind;
+  std::vector<AlarmAction> actions;
+  for (int64_t index = 0; index < 60'000; ++index) {
+    const auto kind = static_cast<AlarmActionKind>(index % 3);
+    actions.push_back({kind, {"down", 0, 10 * index}, "old", index, kind == kShelve ? index + 1 : 0});
+  }
+  actions.insert(actions.end(), {{kAcknowledge, {"o'clock", 1, 7}, "replaced"},
+                                 {kShelve, {"spill", 0}, "replaced", 0, 900'000},
+                                 {kShelve, {"flood", 0}, "shelved", 0, 900'000},
+                                 {kAcknowledge, {"o'clock", 1, 7}, "repeated"},
+                                 {kUnshelve, {"spill", 0}, "unshelved"}});
+  Database writer(store.location, StoreAccess::kReadWrite);
+  store_alarm_actions(writer, actions);
+  Database database(store.location, StoreAccess::kReadOnly);
+  const auto read_actions = [&] {
+    const std::vector<OccurrencePattern> patterns{
+        {{"down", 0, 302}, 4}, {{"down", 0, 602}}, {{"o'clock", 1, 7}}};
+    std::vector<std::pair<std::string, int64_t>> found;
+    for (const AlarmAction& action :
+         read_latest_alarm_actions(database, select_current_alarm_actions(database, patterns, 100'000))) {
+      found.emplace_back(action.author, action.occurrence.raised_ms);
+    }
+    EXPECT_THAT(found,
+                ElementsAre(Pair("old", 300), Pair("shelved", 0), Pair("repeated", 7), Pair("unshelved", 0)));
+  };
+  if (is_sqlite()) {
+    EXPECT_LT(count_read_bytes(read_actions), 16 * query_integer(database, "PRAGMA page_size"));
+  } else {
+    EXPECT_LT(count_fetched_rows(database, "alarm_actions", read_actions), 50);
+  }
 }
 
 class SqliteHistory : public testing::Test {

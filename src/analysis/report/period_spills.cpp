@@ -37,16 +37,21 @@ struct DatedRecord {
   int64_t lead_ms = 0;
 };
 
-// The site's readings of `total` in `context`, and its shutdowns.
+// The site's readings of `total` in `context`, and its shutdowns, in key order.
 void read_site_records(RecordDates& dates, const SpillTotal& total, SiteIndex site, TimeRange context,
                        std::vector<DatedRecord>& records) {
-  dates.scan_records(site, std::nullopt, context, [&](const StoredRecord& stored, int64_t lead_ms) {
-    if (stored.record.kind == RecordKind::kShutdown ||
-        (stored.record.kind == RecordKind::kOverflow &&
-         std::ranges::count(total.totalisers, TotaliserId{site, stored.record.asset}) > 0)) {
-      records.push_back({stored, lead_ms});
-    }
-  });
+  const ptrdiff_t first_index = std::ssize(records);
+  for (const RecordKind kind : {RecordKind::kOverflow, RecordKind::kShutdown}) {
+    const ptrdiff_t middle_index = std::ssize(records);
+    dates.scan_records(site, kind, context, [&](const StoredRecord& stored, int64_t lead_ms) {
+      if (kind == RecordKind::kShutdown ||
+          std::ranges::count(total.totalisers, TotaliserId{site, stored.record.asset}) > 0) {
+        records.push_back({stored, lead_ms});
+      }
+    });
+    std::ranges::inplace_merge(records.begin() + first_index, records.begin() + middle_index, records.end(),
+                               {}, [](const DatedRecord& dated) { return dated.stored.record.key; });
+  }
 }
 
 // A boot whose wrong clock nothing has measured lies anywhere between its neighbours. If an end of `period`

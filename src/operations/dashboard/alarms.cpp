@@ -138,6 +138,11 @@ std::vector<Alarm> group_by_cause(OccurrencePool pool, bool is_returned, const L
   return alarms;
 }
 
+// Each historian dates an outage by the arrival of its reports. None ends and returns within a sample.
+int64_t get_date_tolerance_ms(const AlarmOccurrence& occurrence) {
+  return occurrence.alarm == "down" || occurrence.alarm == "silent" ? kSamplePeriod.count() - 1 : 0;
+}
+
 // The acknowledgements and shelvings that are in effect.
 class ActionIndex {
  public:
@@ -148,9 +153,7 @@ class ActionIndex {
   }
 
   const AlarmAction* find_action(AlarmActionKind kind, const AlarmOccurrence& occurrence) const {
-    // Each historian dates an outage by the arrival of its reports. None ends and returns within a sample.
-    const bool is_outage = occurrence.alarm == "down" || occurrence.alarm == "silent";
-    const int64_t tolerance_ms = is_outage ? kSamplePeriod.count() - 1 : 0;
+    const int64_t tolerance_ms = get_date_tolerance_ms(occurrence);
     const auto entry = actions_.lower_bound(make_key(kind, occurrence, -tolerance_ms));
     if (entry == actions_.end() || entry->first > make_key(kind, occurrence, tolerance_ms)) {
       return nullptr;
@@ -370,6 +373,24 @@ std::vector<std::string_view> list_alarm_names() {
   std::vector<std::string_view> names;
   std::ranges::transform(kAlarmRules, std::back_inserter(names), &AlarmRule::name);
   return names;
+}
+
+std::vector<OccurrencePattern> list_occurrence_patterns(const LiveState& state) {
+  std::vector<OccurrencePattern> patterns;
+  const auto append_pattern = [&](const AlarmOccurrence& occurrence) {
+    patterns.push_back({occurrence, get_date_tolerance_ms(occurrence)});
+  };
+  for (SiteIndex site = 0; const SiteStatus& status : state.statuses) {
+    std::ranges::for_each(list_active_occurrences(site, status), append_pattern);
+    for (const ClearedAlarm& cleared : status.cleared_alarms) {
+      append_pattern({cleared.alarm, site, cleared.raised_ms});
+    }
+    ++site;
+  }
+  for (const StoreAlarm& alarm : state.store_alarms) {
+    append_pattern({std::string(get_store_alarm_name(alarm.kind)), alarm.site, alarm.raised_ms});
+  }
+  return patterns;
 }
 
 std::vector<Alarm> list_alarms(const LiveState& state, const City& city) {

@@ -48,6 +48,9 @@ bool is_alarm_name(std::string_view name);
 
 std::vector<std::string_view> list_alarm_names();
 
+// The occurrences whose acknowledgements list_alarms may look up. It does not read `alarm_actions`.
+std::vector<OccurrencePattern> list_occurrence_patterns(const LiveState& state);
+
 // By priority, and then newest first. Acknowledging an alarm does not move it.
 std::vector<Alarm> list_alarms(const LiveState& state, const City& city);
 

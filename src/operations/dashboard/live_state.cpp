@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "operations/dashboard/alarms.h"
 #include "platform/support/input_error.h"
 #include "services/historian/meters/spill_totals.h"
 
@@ -117,8 +118,9 @@ void read_data(const HistorianReader& reader, const City& city, bool is_deployme
   state.active_orders = std::move(orders.active_orders);
   state.orders = std::move(orders.orders);
   state.order_counts = std::move(orders.counts);
-  state.alarm_actions = reader.read_alarm_actions();
   state.store_alarms = reader.read_store_alarms();
+  state.alarm_actions = reader.read_alarm_actions(
+      select_current_alarm_actions(reader.get_database(), list_occurrence_patterns(state), state.time_ms));
 }
 
 LiveState assess_phase(const LiveClock& clock, const Liveness& liveness) {

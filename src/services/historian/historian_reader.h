@@ -153,7 +153,9 @@ class HistorianReader {
   CurrentOrders read_current_orders(int64_t now_ms) const;
   // By site and actuator.
   std::vector<ActiveOrderStatus> read_active_orders(int64_t now_ms) const;
-  std::vector<AlarmAction> read_alarm_actions() const { return read_latest_alarm_actions(*database_); }
+  std::vector<AlarmAction> read_alarm_actions(std::string_view condition = "TRUE") const {
+    return read_latest_alarm_actions(*database_, condition);
+  }
   std::vector<StoreAlarm> read_store_alarms() const { return read_latest_store_alarms(*database_); }
 
  private:

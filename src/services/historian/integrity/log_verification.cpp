@@ -12,11 +12,21 @@
 namespace stormmesh {
 namespace {
 
+UnverifiedRange make_empty_range() {
+  return {.view = "records", .first_ms = INT64_MAX, .last_ms = INT64_MIN};
+}
+
+void extend_range(UnverifiedRange& range, const Record& record) {
+  ++range.row_count;
+  range.first_ms = std::min(range.first_ms, record.time_ms);
+  range.last_ms = std::max(range.last_ms, record.time_ms);
+}
+
 // One site's records in the period.
 struct SitePeriod {
   RecordKey first_key;
   std::vector<Record> last_records;  // Of each epoch.
-  bool lacks_checksum = false;
+  UnverifiedRange without_checksum = make_empty_range();
 };
 
 std::map<SiteIndex, SitePeriod> scan_period(Database& database, size_t site_count, TimeRange period,
@@ -31,7 +41,9 @@ std::map<SiteIndex, SitePeriod> scan_period(Database& database, size_t site_coun
       return;
     }
     SitePeriod& site = sites.try_emplace(row.stored.site, SitePeriod{record.key}).first->second;
-    site.lacks_checksum |= row.state == RowState::kWithoutChecksum;
+    if (row.state == RowState::kWithoutChecksum) {
+      extend_range(site.without_checksum, record);
+    }
     if (site.last_records.empty() || site.last_records.back().key.epoch != record.key.epoch) {
       site.last_records.emplace_back();
     }
@@ -63,15 +75,12 @@ UnverifiedRange count_unverified_records(Database& database, SiteIndex site, con
        query.step();) {
     marked_keys.insert(RecordKey{query.get<uint32_t>(0), query.get<uint32_t>(1)});
   }
-  UnverifiedRange range{.view = "records", .first_ms = INT64_MAX, .last_ms = INT64_MIN};
-  if (logged.lacks_checksum || !marked_keys.get_ranges().empty()) {
+  UnverifiedRange range = logged.without_checksum;
+  if (!marked_keys.get_ranges().empty()) {
     database.get_records().scan_rows(
         {.first_site = site, .last_site = site, .period = period, .keys = keys}, [&](const RecordRow& row) {
-          const Record& record = row.stored.record;
-          if (row.state == RowState::kWithoutChecksum || marked_keys.contains(record.key)) {
-            ++range.row_count;
-            range.first_ms = std::min(range.first_ms, record.time_ms);
-            range.last_ms = std::max(range.last_ms, record.time_ms);
+          if (row.state != RowState::kWithoutChecksum && marked_keys.contains(row.stored.record.key)) {
+            extend_range(range, row.stored.record);
           }
         });
   }

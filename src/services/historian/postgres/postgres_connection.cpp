@@ -111,7 +111,8 @@ class PostgresCursor final : public Cursor {
 class PostgresConnection final : public Connection {
  public:
   PostgresConnection(const PostgresUri& uri, StoreAccess access)
-      : session_(uri, access == StoreAccess::kSalvage ? StoreAccess::kReadOnly : access) {
+      : session_(uri, access == StoreAccess::kSalvage ? StoreAccess::kReadOnly : access,
+                 TimeoutRenewal::kNone) {
     session_.execute(kSettings);
     session_.execute(kWaitForStandby);
     if (access >= StoreAccess::kHistorian) {
@@ -121,6 +122,7 @@ class PostgresConnection final : public Connection {
     } else if (access == StoreAccess::kSalvage) {
       // It is never committed, so the store is unchanged, and a temporary view waits for no standby.
       session_.execute("BEGIN");
+      session_.set_timeout_renewal(TimeoutRenewal::kAllStatements);
       migrate_schema(session_);
     } else if (version < kSchemaVersion) {
       throw_outdated_schema_error(get_name(), version);
@@ -128,6 +130,7 @@ class PostgresConnection final : public Connection {
     if (access >= StoreAccess::kReadWrite && read_schema_version(session_) >= kFirstVersionWithTimeline) {
       choose_commit_mode();
     }
+    session_.set_timeout_renewal(TimeoutRenewal::kAllStatements);
   }
 
   std::string get_name() const override { return session_.get_name(); }
@@ -165,7 +168,10 @@ class PostgresConnection final : public Connection {
     }
     return StandbyState::kSynchronous;
   }
-  void create_schema() override { migrate_schema(session_); }
+  void create_schema() override {
+    migrate_schema(session_);
+    create_missing_indexes(session_);
+  }
   std::unique_ptr<RecordTable> open_records() override { return make_record_table(session_); }
 
  private:

@@ -4,11 +4,20 @@
 
 #include <array>
 #include <bit>
+#include <ranges>
 
 namespace stormmesh::postgres {
 namespace {
 
 constexpr int kGapKind = static_cast<int>(RecordKind::kGap);
+
+// The arguments are a condition on `site_id`, the kinds, and the ends of the period. OFFSET keeps the outer
+// conditions from the subquery, which then reads one range of `record_rows_by_period` for each site and kind.
+constexpr const char* kRowsInPeriod = R"sql(
+period.* FROM (SELECT site_id FROM sites WHERE {} ORDER BY 1) AS selected, LATERAL (
+  SELECT *, ctid FROM record_rows
+  WHERE site_id = selected.site_id AND kind_id IN ({}) AND time_ms >= {} AND time_ms < {}
+  ORDER BY kind_id, time_ms OFFSET 0) AS period)sql";
 
 // COPY's binary format: a signature, no flags and no header extension; for each row its field count, and the
 // size and the bytes of each field; and a field count of -1. All numbers are big-endian.
@@ -174,17 +183,17 @@ WHERE site_id = $1 AND newest.kind_id = kind.kind_id ORDER BY epoch DESC, sequen
 
   // The rows have `ctid` after the table's columns.
   void scan_result_rows(const RecordFilter& filter, const RowHandler& handle_row) {
-    std::string condition =
+    const std::string sites =
         filter.first_site == filter.last_site
             ? fmt::format("site_id = {}", filter.first_site)
             : fmt::format("site_id BETWEEN {} AND {}", filter.first_site, filter.last_site);
-    if (filter.kind) {
-      condition += fmt::format(" AND kind_id = {}", static_cast<int>(*filter.kind));
-    }
-    if (filter.period != TimeRange{}) {
-      condition +=
-          fmt::format(" AND time_ms >= {} AND time_ms < {}", filter.period.from_ms, filter.period.to_ms);
-    }
+    const std::string kinds =
+        filter.kind ? fmt::to_string(static_cast<int>(*filter.kind))
+                    : fmt::to_string(fmt::join(std::views::iota(0, int{kMaxRecordKindCount}), ", "));
+    const bool has_period = filter.period != TimeRange{};
+    std::string condition = has_period    ? "TRUE"
+                            : filter.kind ? fmt::format("{} AND kind_id = {}", sites, kinds)
+                                          : sites;
     // An open end also selects the rows whose key is damaged beyond the range of RecordKey.
     if (const RecordKey first = filter.keys.first; first != RecordKey{}) {
       condition += fmt::format(" AND (epoch, sequence) >= ({}, {})", first.epoch, first.sequence);
@@ -192,9 +201,12 @@ WHERE site_id = $1 AND newest.kind_id = kind.kind_id ORDER BY epoch DESC, sequen
     if (const RecordKey last = filter.keys.last; last != kMaxRecordKey) {
       condition += fmt::format(" AND (epoch, sequence) <= ({}, {})", last.epoch, last.sequence);
     }
+    const std::string source =
+        has_period ? fmt::format(kRowsInPeriod, sites, kinds, filter.period.from_ms, filter.period.to_ms)
+                   : "*, ctid FROM record_rows";
     session_.scan_query(
-        fmt::format("SELECT *, ctid FROM record_rows WHERE {} ORDER BY {}site_id, epoch, sequence", condition,
-                    filter.is_by_arrival ? "time_ms, " : ""),
+        fmt::format("SELECT {} WHERE {} ORDER BY {}{}.site_id, epoch, sequence", source, condition,
+                    filter.is_by_arrival ? "time_ms, " : "", has_period ? "selected" : "record_rows"),
         handle_row);
   }
 

@@ -4,6 +4,7 @@
 
 #include "platform/support/input_error.h"
 #include "services/historian/orders/order_migration.h"
+#include "services/historian/store/alarm_actions.h"
 #include "services/historian/store/common_views.h"
 #include "services/historian/store/version5_migration.h"
 #include "services/historian/store/version6_migration.h"
@@ -80,9 +81,11 @@ CREATE TABLE store_alarms(alarm TEXT, site_id INTEGER, raised_ms BIGINT NOT NULL
                           PRIMARY KEY(alarm, site_id));
 )sql";
 
-// Rows arrive in about the order of time, so a block range index serves a period, and costs a commit nothing.
-constexpr const char* kVersion7RecordMigration =
-    "CREATE INDEX record_rows_by_time ON record_rows USING brin(time_ms) WITH (autosummarize = on)";
+// `record_rows_by_time` is the block range index of version 7. See journal/period-index-in-postgres.md.
+constexpr const char* kPeriodIndex = R"sql(
+DROP INDEX IF EXISTS record_rows_by_time;
+CREATE INDEX record_rows_by_period ON record_rows(site_id, kind_id, time_ms);
+)sql";
 
 // Replacing a view keeps its grants and the users' views on it, but may add columns only at the end.
 constexpr const char* kViews = R"sql(
@@ -172,7 +175,6 @@ void migrate_schema(Session& session) {
                                             {5, kVersion5Migration},
                                             {6, kVersion6Migration},
                                             {7, kVersion7Migration},
-                                            {7, kVersion7RecordMigration},
                                             {8, kVersion8Migration}}) {
     if (version < target_version) {
       session.execute(sql);
@@ -181,6 +183,14 @@ void migrate_schema(Session& session) {
   session.execute(
       fmt::format("{} CREATE OR REPLACE VIEW epoch_ends AS {}; UPDATE stormmesh_schema SET version = {}",
                   kViews, fmt::format(kEpochEndsQuery, "records"), kSchemaVersion));
+}
+
+// CREATE INDEX IF NOT EXISTS would wait for a VACUUM of the table at each start.
+void create_missing_indexes(Session& session) {
+  if (session.query("SELECT to_regclass('record_rows_by_period') IS NULL", {}).get_integer(0, 0) != 0) {
+    session.execute(kPeriodIndex);
+    session.execute(kAlarmActionIndexes);
+  }
 }
 
 }  // namespace stormmesh::postgres

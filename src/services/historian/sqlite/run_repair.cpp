@@ -82,7 +82,7 @@ void repair_runs_and_indexes(SqliteConnection& connection) {
   connection.begin_transaction();
   try {
     // SQLite cannot replace a row that differs from its index.
-    connection.execute("REINDEX runs; REINDEX sites; REINDEX status_history");
+    connection.execute("REINDEX runs; REINDEX sites; REINDEX status_history; REINDEX alarm_actions");
     // The damage may be in `first_row_id`.
     Statement remove(connection, "DELETE FROM runs WHERE (site_id, epoch, first_sequence) = (?, ?, ?)");
     Statement replace(

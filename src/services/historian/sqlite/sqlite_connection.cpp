@@ -14,6 +14,7 @@
 #include "services/historian/sqlite/sqlite_records.h"
 #include "services/historian/sqlite/sqlite_salvage.h"
 #include "services/historian/sqlite/sqlite_schema.h"
+#include "services/historian/store/alarm_actions.h"
 #include "services/historian/store/database.h"
 
 namespace stormmesh::sqlite {
@@ -27,6 +28,9 @@ constexpr const char* kWriterSettings =
     "PRAGMA synchronous = FULL; PRAGMA cache_size = -16384; PRAGMA cell_size_check = ON";
 // A scan fills the cache, which is then most of the memory of a report. See journal/report-truth.md.
 constexpr const char* kReaderSettings = "PRAGMA cache_size = -4096";
+// A scan of many sites reads every row that is not packed, by site and so from random pages. This holds those
+// of 2,400 sites.
+constexpr const char* kScanSettings = "PRAGMA cache_size = -98304";
 constexpr const char* kHistorianSettings =
     "PRAGMA page_size = 16384; PRAGMA journal_mode = WAL; PRAGMA wal_autocheckpoint = 2048";
 // A simulation only appends, so a larger cache would only make its memory grow with the run. Its commits need
@@ -38,6 +42,9 @@ constexpr const char* kKeyIndex =
 
 // It does not compare the indexes with their tables.
 constexpr const char* kFindDamage = "SELECT 1 FROM pragma_quick_check(1) WHERE quick_check != 'ok'";
+
+constexpr const char* kFindDamageOrDifferingIndex =
+    "SELECT 1 FROM pragma_integrity_check(1) WHERE integrity_check != 'ok'";
 
 // A start checks a file of up to this size whole, in about 0.2 s.
 constexpr int64_t kMaxCheckedByteCount = 32 << 20;
@@ -257,7 +264,10 @@ void SqliteConnection::open_temporary_copy() {
 bool SqliteConnection::is_damaged() {
   try {
     const int64_t version = read_schema_version(*this);
-    return has_damage(get_handle(), kFindDamage) || (version != 0 && !has_columns_of_version(version));
+    enlarge_cache();
+    has_passed_integrity_check_ = !has_damage(get_handle(), kFindDamageOrDifferingIndex);
+    return (!has_passed_integrity_check_ && has_damage(get_handle(), kFindDamage)) ||
+           (version != 0 && !has_columns_of_version(version));
   } catch (const StoreAccessError&) {
     throw;
   } catch (const std::runtime_error&) {
@@ -321,9 +331,10 @@ void SqliteConnection::create_schema() {
   migrate_schema(*this);
   // A row whose name is damaged cannot be deleted while the index has the true name.
   execute("REINDEX sites_by_name");
-  // No scrubber reads these two. `runs_by_key` is large, so it is rebuilt only after it has shown damage.
+  // No scrubber reads these. `runs_by_key` is large, so it is rebuilt only after it has shown damage.
   execute("CREATE INDEX IF NOT EXISTS gaps_by_site ON runs(site_id) WHERE is_gap");
-  execute("REINDEX gaps_by_site; REINDEX status_history_by_time");
+  execute(kAlarmActionIndexes);
+  execute("REINDEX gaps_by_site; REINDEX status_history_by_time; REINDEX alarm_actions");
   execute(has_key_index() ? kKeyIndex : "DROP INDEX IF EXISTS runs_by_key");
 }
 
@@ -333,17 +344,20 @@ void SqliteConnection::repair_indexes(std::span<const SiteIndex> sites) {
   }
 }
 
-void SqliteConnection::bypass_damaged_indexes() {
-  if (!has_damage(get_handle(), "SELECT 1 FROM pragma_integrity_check(1) WHERE integrity_check != 'ok'")) {
-    return;
+bool SqliteConnection::bypass_damaged_indexes() {
+  if (has_passed_integrity_check_ || !has_damage(get_handle(), kFindDamageOrDifferingIndex)) {
+    return false;
   }
   try {
     open_temporary_copy();
     repair_runs_and_indexes(*this);
+    return true;
   } catch (const std::runtime_error&) {
-    return;  // The caller's queries read what is intact, and report the rest.
+    return false;  // The caller's queries read what is intact, and report the rest.
   }
 }
+
+void SqliteConnection::enlarge_cache() { execute(kScanSettings); }
 
 std::vector<std::string> SqliteConnection::bypass_damaged_pages() {
   if (!std::exchange(needs_salvage_, false)) {
@@ -360,6 +374,7 @@ std::vector<std::string> SqliteConnection::bypass_damaged_pages() {
     throw std::runtime_error(fmt::format("{}: no page belongs to a historian's database", get_name()));
   }
   handle_.swap(copy.handle_);
+  has_passed_integrity_check_ = false;
   return *damaged_tables;
 }
 

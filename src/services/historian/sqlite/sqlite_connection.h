@@ -31,7 +31,7 @@ class SqliteConnection final : public Connection {
   bool has_malformed_predecessor() const override;
   void reject_malformed_store() override;
   void repair_indexes(std::span<const SiteIndex> sites) override;
-  void bypass_damaged_indexes() override;
+  bool bypass_damaged_indexes() override;
   std::vector<std::string> bypass_damaged_pages() override;
   bool has_failed_read() const override { return has_failed_read_; }
   bool is_temporary_copy() const override;
@@ -51,6 +51,10 @@ class SqliteConnection final : public Connection {
   bool has_key_index() const { return access_ != StoreAccess::kSimulation; }
   void create_key_index();
   void leave_wal_mode() const noexcept;
+  // Whether the path now names another file than the one that is open.
+  bool is_replaced() const;
+  // For a scan of many sites.
+  void enlarge_cache();
 
  private:
   void open_file(const std::string& name, int flags);
@@ -58,7 +62,6 @@ class SqliteConnection final : public Connection {
   void open_temporary_copy();
   bool is_damaged();
   bool has_stale_log() const;
-  bool is_replaced() const;
   void disable_final_checkpoint() const;
   void check_structure();
   bool has_columns_of_version(int64_t version);
@@ -73,6 +76,7 @@ class SqliteConnection final : public Connection {
   StoreAccess access_;
   bool is_simulation_;
   bool needs_salvage_ = false;  // No query is valid before bypass_damaged_pages.
+  bool has_passed_integrity_check_ = false;
   bool has_failed_read_ = false;
   mutable bool has_suspect_index_ = false;  // A query has met corruption, and the structure is intact.
   mutable WalLineage lineage_;

@@ -15,10 +15,6 @@ namespace {
 // Look-ups without the index may scan the table this many times over, which costs about as much as the index.
 constexpr int64_t kMaxScanCount = 16;
 
-// A scan of a period reads every row that is not packed, by site and so from random pages. This holds those
-// of 2,400 sites.
-constexpr const char* kPeriodCacheSetting = "PRAGMA cache_size = -98304";
-
 constexpr const char* kSelectRecords =
     "SELECT site_id, epoch, first_sequence + row_id - first_row_id, time_ms, code, value, amount, volume_ml, "
     "checksum FROM runs {} CROSS JOIN record_rows ON row_id >= first_row_id AND row_id < "
@@ -99,7 +95,7 @@ class SqliteRecords final : public RecordTable {
 
   void scan_rows(const RecordFilter& filter, const RowVisitor& visit) override {
     if (filter.period != TimeRange{} && !std::exchange(has_period_cache_, true)) {
-      connection_.execute(kPeriodCacheSetting);
+      connection_.enlarge_cache();
     }
     const RecordKindBits kind_bits = filter.kind ? get_kind_bit(*filter.kind) : kAllRecordKindBits;
     // The rows of a run come in order without being sorted, since CROSS JOIN fixes the order of the loops.

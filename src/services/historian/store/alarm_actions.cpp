@@ -15,6 +15,33 @@ namespace {
 
 constexpr std::array<std::string_view, 3> kActionNames{"acknowledge", "shelve", "unshelve"};
 
+// The argument is the rows of a site, an alarm, and the first and the last `raised_ms`.
+constexpr const char* kSelectAcknowledgements = R"sql(
+SELECT (SELECT action_id FROM alarm_actions
+        WHERE action = 'acknowledge' AND site_id = column1 AND alarm = column2
+          AND raised_ms BETWEEN column3 AND column4 ORDER BY raised_ms, action_id DESC LIMIT 1)
+FROM (VALUES {}) AS patterns)sql";
+
+// With min(action_id), a planner would scan the primary key until it finds a shelving.
+constexpr const char* kSelectShelvings = R"sql(
+SELECT action_id FROM alarm_actions WHERE action != 'acknowledge'
+AND action_id >= (SELECT min(action_id + 0) FROM alarm_actions WHERE action = 'shelve' AND until_ms > {}))sql";
+
+constexpr const char* kSelectLatestActions = R"sql(
+SELECT action, alarm, site_id, raised_ms, author, time_ms, until_ms FROM (
+  SELECT *, max(action_id) OVER (
+    PARTITION BY site_id, alarm, CASE WHEN action = 'acknowledge' THEN raised_ms END) AS latest_id
+  FROM alarm_actions WHERE {}) AS actions
+WHERE action_id = latest_id ORDER BY action_id)sql";
+
+std::string quote_sql_text(std::string_view text) {
+  std::string literal = "'";
+  for (const char character : text) {
+    literal.append(character == '\'' ? 2 : 1, character);
+  }
+  return literal + "'";
+}
+
 }  // namespace
 
 AlarmActionKind parse_alarm_action(std::string_view name) {
@@ -39,22 +66,37 @@ void store_alarm_actions(Database& database, std::span<const AlarmAction> action
   refuse_write_during_restore(database);  // One may have begun meanwhile.
 }
 
-std::vector<AlarmAction> read_latest_alarm_actions(Database& database) {
-  verify_table(database, "alarm_actions");
-  std::vector<AlarmAction> actions;
-  for (Statement query(
-           database,
-           "SELECT action, alarm, site_id, raised_ms, author, time_ms, until_ms FROM alarm_actions "
-           "WHERE action_id IN (SELECT max(action_id) FROM alarm_actions "
-           "GROUP BY site_id, alarm, CASE WHEN action = 'acknowledge' THEN raised_ms END) ORDER BY "
-           "action_id");
-       query.step();) {
-    actions.push_back({.kind = parse_alarm_action(query.get_text(0)),
-                       .occurrence = {query.get_text(1), query.get<SiteIndex>(2), query.get(3)},
-                       .author = query.get_text(4),
-                       .time_ms = query.get(5),
-                       .until_ms = query.get(6)});
+std::string select_current_alarm_actions(Database& database, std::span<const OccurrencePattern> patterns,
+                                         int64_t now_ms) {
+  std::vector<std::string> rows;
+  for (const auto& [occurrence, tolerance_ms] : patterns) {
+    rows.push_back(fmt::format("({}, {}, {}, {})", occurrence.site, quote_sql_text(occurrence.alarm),
+                               occurrence.raised_ms - tolerance_ms, occurrence.raised_ms + tolerance_ms));
   }
+  std::vector<int64_t> ids{0};
+  const auto append_id = [&](const Row& row) {
+    if (!row.is_null(0)) {
+      ids.push_back(row.get_integer(0));
+    }
+  };
+  if (!rows.empty()) {
+    database.get_connection().scan_query(fmt::format(kSelectAcknowledgements, fmt::join(rows, ", ")),
+                                         append_id);
+  }
+  database.get_connection().scan_query(fmt::format(kSelectShelvings, now_ms), append_id);
+  return fmt::format("action_id IN ({})", fmt::join(ids, ", "));
+}
+
+std::vector<AlarmAction> read_latest_alarm_actions(Database& database, std::string_view condition) {
+  verify_table(database, "alarm_actions", condition);
+  std::vector<AlarmAction> actions;
+  database.get_connection().scan_query(fmt::format(kSelectLatestActions, condition), [&](const Row& row) {
+    actions.push_back({.kind = parse_alarm_action(row.get_text(0)),
+                       .occurrence = {row.get_text(1), row.get<SiteIndex>(2), row.get(3)},
+                       .author = row.get_text(4),
+                       .time_ms = row.get(5),
+                       .until_ms = row.get(6)});
+  });
   return actions;
 }
 

@@ -18,6 +18,13 @@ class Database;
 inline constexpr const char* kInsertAlarmAction =
     "INSERT INTO alarm_actions VALUES(?, ?, ?, ?, ?, ?, ?, ?, ?)";
 
+// For select_current_alarm_actions.
+inline constexpr const char* kAlarmActionIndexes = R"sql(
+CREATE INDEX IF NOT EXISTS acknowledgements_by_occurrence ON alarm_actions(site_id, alarm, raised_ms)
+WHERE action = 'acknowledge';
+CREATE INDEX IF NOT EXISTS shelvings_by_end ON alarm_actions(until_ms) WHERE action = 'shelve';
+)sql";
+
 enum class AlarmActionKind : uint8_t { kAcknowledge, kShelve, kUnshelve };
 
 // Throws InputError unless `name` is "acknowledge", "shelve" or "unshelve".
@@ -47,8 +54,19 @@ struct AlarmAction {
 // In one transaction. Only a historian calls it; see AlarmSubmission.
 void store_alarm_actions(Database& database, std::span<const AlarmAction> actions);
 
-// The latest acknowledgement of each occurrence, and the latest shelving or unshelving of each site and
-// alarm; oldest first.
-std::vector<AlarmAction> read_latest_alarm_actions(Database& database);
+// An acknowledgement matches if its `raised_ms` differs by at most `tolerance_ms`.
+struct OccurrencePattern {
+  AlarmOccurrence occurrence;
+  int64_t tolerance_ms = 0;
+};
+
+// An SQL condition that selects an acknowledgement for each of `patterns` that has one, the shelvings that
+// end after `now_ms`, and the actions that may have replaced those.
+std::string select_current_alarm_actions(Database& database, std::span<const OccurrencePattern> patterns,
+                                         int64_t now_ms);
+
+// Among the rows that satisfy the SQL `condition`: the latest acknowledgement of each occurrence, and the
+// latest shelving or unshelving of each site and alarm; oldest first.
+std::vector<AlarmAction> read_latest_alarm_actions(Database& database, std::string_view condition = "TRUE");
 
 }  // namespace stormmesh

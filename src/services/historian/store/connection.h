@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <stdexcept>
 #include <string>
@@ -60,6 +61,16 @@ class Row {
   virtual int64_t get_integer(int column) const = 0;
   virtual double get_real(int column) const = 0;
   virtual std::span<const uint8_t> get_bytes(int column) const = 0;
+
+  // For integers and enumerations.
+  template <typename Value = int64_t>
+  Value get(int column) const {
+    return static_cast<Value>(get_integer(column));
+  }
+  std::optional<int64_t> get_optional(int column) const {
+    return is_null(column) ? std::nullopt : std::optional(get(column));
+  }
+  std::string get_text(int column) const { return std::string(view_as_text(get_bytes(column))); }
 };
 
 using RowHandler = std::function<void(const Row&)>;
@@ -109,9 +120,9 @@ class Connection {
   virtual void reject_malformed_store() {}
   // Outside a transaction, before the damaged records of `sites` are deleted.
   virtual void repair_indexes(std::span<const SiteIndex> /*sites*/) {}
-  // For a reader, before its first query: if an index differs from its table, it reads a copy with new
-  // indexes.
-  virtual void bypass_damaged_indexes() {}
+  // For a reader, before it prepares a statement: if an index differs from its table, it reads a copy with
+  // new indexes from now on, and returns true.
+  virtual bool bypass_damaged_indexes() { return false; }
   // With kSalvage, before the first query: if a page is damaged, it reads a copy of the readable rows.
   // Returns the tables that may have lost some.
   virtual std::vector<std::string> bypass_damaged_pages() { return {}; }

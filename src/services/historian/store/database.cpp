@@ -107,9 +107,4 @@ int32_t compute_values_checksum(std::span<const SqlValue> values) {
   return static_cast<int32_t>(checksum);
 }
 
-std::string Statement::get_text(int column) const {
-  const std::span<const uint8_t> bytes = get_bytes(column);
-  return {bytes.begin(), bytes.end()};
-}
-
 }  // namespace stormmesh

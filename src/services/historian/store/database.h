@@ -90,15 +90,13 @@ class Statement {
   // For integers and enumerations.
   template <typename Value = int64_t>
   Value get(int column) const {
-    return static_cast<Value>(cursor_->get_integer(column));
+    return cursor_->get<Value>(column);
   }
-  std::optional<int64_t> get_optional(int column) const {
-    return cursor_->is_null(column) ? std::nullopt : std::optional(get(column));
-  }
+  std::optional<int64_t> get_optional(int column) const { return cursor_->get_optional(column); }
   double get_real(int column) const { return cursor_->get_real(column); }
   float get_float(int column) const { return static_cast<float>(get_real(column)); }
   std::span<const uint8_t> get_bytes(int column) const { return cursor_->get_bytes(column); }
-  std::string get_text(int column) const;
+  std::string get_text(int column) const { return cursor_->get_text(column); }
 
  private:
   template <typename Value>
