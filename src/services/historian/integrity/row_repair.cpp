@@ -144,8 +144,10 @@ bool has_damage_alarm(Database& database, bool has_site) {
 
 }  // namespace
 
+bool has_repaired_rows(Database& database) { return has_damage_alarm(database, false); }
+
 bool awaits_derived_rows(Database& database) {
-  return has_damage_alarm(database, false) && has_damage_alarm(database, true);
+  return has_repaired_rows(database) && has_damage_alarm(database, true);
 }
 
 bool repair_damaged_rows(Database& database) {

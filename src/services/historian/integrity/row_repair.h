@@ -14,4 +14,7 @@ bool awaits_derived_rows(Database& database);
 // `level_rows` only where damage has been reported. Returns whether the catalogue has lost a row.
 bool repair_damaged_rows(Database& database);
 
+// True after each repair_damaged_rows that has changed a row, until the historian clears its alarm.
+bool has_repaired_rows(Database& database);
+
 }  // namespace stormmesh

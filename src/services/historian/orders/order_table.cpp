@@ -31,37 +31,73 @@ OrderSet convert_row_ids(OrderSet held, uint8_t actuator_index) {
   return held;
 }
 
-std::map<ActuatorId, OrderOutcomes> read_outcomes(Database& database, const std::string& condition) {
-  std::map<ActuatorId, OrderOutcomes> outcomes;
-  for (Statement query(database, "SELECT * FROM order_outcomes WHERE " + condition); query.step();) {
-    const ActuatorId actuator{query.get<SiteIndex>(1), query.get<uint8_t>(2)};
-    outcomes[actuator].add_outcome({{convert_row_id(query.get<uint32_t>(0), actuator.index),
-                                     query.get<OrderOutcome>(3), query.get<uint32_t>(4)},
-                                    unpack_key(query.get(5)),
-                                    query.get(6)});
+// The columns of `orders` before the checksum. They refer to `order`.
+auto list_row_values(const StoredOrder& order) {
+  return std::tuple(convert_row_id(order.id, order.actuator_index), order.site, order.actuator_index,
+                    order.action, order.setting, order.expires_at_ms, std::string_view(order.author),
+                    order.submitted_ms, order.state, order.acknowledged_ms, order.has_copy, order.target_id,
+                    order.is_authentic, std::string_view(order.refusal), order.sequence,
+                    pack_key(order.start_key), order.base_version, order.may_lack_release);
+}
+
+struct ActuatorRows {
+  std::vector<LoggedOutcome> outcomes;
+  std::vector<StoredOrder> orders;
+};
+
+// The tables are in order of id. Building one actuator's maps at a time keeps them in the CPU's cache.
+std::map<ActuatorId, ActuatorRows> read_rows_by_actuator(Database& database, const std::string& condition) {
+  std::map<ActuatorId, ActuatorRows> rows;
+  Connection& connection = database.get_connection();
+  connection.scan_query("SELECT * FROM order_outcomes WHERE " + condition, [&](const Row& row) {
+    const ActuatorId actuator{row.get<SiteIndex>(1), row.get<uint8_t>(2)};
+    rows[actuator].outcomes.push_back({{convert_row_id(row.get<uint32_t>(0), actuator.index),
+                                        row.get<OrderOutcome>(3), row.get<uint32_t>(4)},
+                                       unpack_key(row.get(5)),
+                                       row.get(6)});
+  });
+  connection.scan_query("SELECT * FROM orders WHERE " + condition, [&](const Row& row) {
+    StoredOrder order{convert_row_id(row.get<uint32_t>(0), row.get<uint8_t>(2)),
+                      row.get<SiteIndex>(1),
+                      row.get<uint8_t>(2),
+                      row.get<OrderAction>(3),
+                      static_cast<float>(row.get_real(4)),
+                      row.get(5),
+                      row.get_text(6),
+                      row.get(7),
+                      row.get<OrderState>(8),
+                      row.get_optional(9),
+                      row.get<bool>(10),
+                      row.get<uint32_t>(11),
+                      row.get<uint32_t>(14),
+                      row.get<bool>(12),
+                      row.get_text(13),
+                      unpack_key(row.get(15)),
+                      row.get<uint32_t>(16),
+                      row.get<bool>(17)};
+    order.target_id = order.target_id != order.id ? order.target_id : 0;  // See make_stored_order.
+    rows[get_actuator(order)].orders.push_back(std::move(order));
+  });
+  return rows;
+}
+
+// Annotates the orders of `rows`.
+OrderOutcomes index_outcomes(ActuatorRows& rows) {
+  OrderOutcomes outcomes;
+  for (const LoggedOutcome& logged : rows.outcomes) {
+    outcomes.add_outcome(logged);
+  }
+  for (StoredOrder& order : rows.orders) {
+    outcomes.annotate_order(order);
   }
   return outcomes;
 }
 
-std::vector<StoredOrder> read_order_rows(Database& database, const std::string& condition,
-                                         std::map<ActuatorId, OrderOutcomes>& outcomes) {
-  std::vector<StoredOrder> orders;
-  for (Statement query(database, "SELECT * FROM orders WHERE " + condition); query.step();) {
-    orders.push_back({convert_row_id(query.get<uint32_t>(0), query.get<uint8_t>(2)), query.get<SiteIndex>(1),
-                      query.get<uint8_t>(2), query.get<OrderAction>(3), query.get_float(4), query.get(5),
-                      query.get_text(6), query.get(7), query.get<OrderState>(8), query.get_optional(9),
-                      query.get<bool>(10), query.get<uint32_t>(11), query.get<uint32_t>(14),
-                      query.get<bool>(12), query.get_text(13), unpack_key(query.get(15)),
-                      query.get<uint32_t>(16), query.get<bool>(17)});
-    StoredOrder& order = orders.back();
-    order.target_id = order.target_id != order.id ? order.target_id : 0;  // See make_stored_order.
-    outcomes[get_actuator(order)].annotate_order(order);
-  }
+void sort_by_submission(std::vector<StoredOrder>& orders) {
   std::ranges::sort(orders, {}, [](const StoredOrder& order) {
     return std::tuple(order.submitted_ms, order.sequence, convert_row_id(order.id, order.actuator_index),
                       order.site);
   });
-  return orders;
 }
 
 void verify_order_rows(Database& database, const std::string& condition) {
@@ -81,13 +117,13 @@ std::map<ActuatorId, ActuatorOrders> read_verified_orders(Database& database, co
                                   query.get(4),
                                   convert_row_ids(held, actuator.index)};
   }
-  std::map<ActuatorId, OrderOutcomes> outcomes = read_outcomes(database, condition);
-  for (StoredOrder& order : read_order_rows(database, condition, outcomes)) {
-    ActuatorOrders& entry = actuators[get_actuator(order)];
-    entry.add_order(std::move(order));
-  }
-  for (auto& [actuator, actuator_outcomes] : outcomes) {
-    actuators[actuator].outcomes = std::move(actuator_outcomes);
+  for (auto& [actuator, rows] : read_rows_by_actuator(database, condition)) {
+    ActuatorOrders& entry = actuators[actuator];
+    entry.outcomes = index_outcomes(rows);
+    sort_by_submission(rows.orders);
+    for (ActuatorRows taken = std::exchange(rows, {}); StoredOrder & order : taken.orders) {
+      entry.add_order(std::move(order));
+    }
   }
   return actuators;
 }
@@ -97,12 +133,13 @@ std::map<ActuatorId, ActuatorOrders> read_verified_orders(Database& database, co
 void write_order_row(Database& database, const StoredOrder& order) {
   const uint32_t id = convert_row_id(order.id, order.actuator_index);
   Statement(database, "DELETE FROM orders WHERE order_id = ? AND site_id = ?").run(id, order.site);
-  Statement(database, "INSERT INTO orders VALUES(?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)")
-      .run_with_checksum(id, order.site, order.actuator_index, order.action, order.setting,
-                         order.expires_at_ms, order.author, order.submitted_ms, order.state,
-                         order.acknowledged_ms, order.has_copy, order.target_id, order.is_authentic,
-                         order.refusal, order.sequence, pack_key(order.start_key), order.base_version,
-                         order.may_lack_release);
+  Statement insert(database,
+                   "INSERT INTO orders VALUES(?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)");
+  std::apply([&](const auto&... values) { insert.run_with_checksum(values...); }, list_row_values(order));
+}
+
+bool have_same_row(const StoredOrder& first, const StoredOrder& second) {
+  return list_row_values(first) == list_row_values(second);
 }
 
 void write_order_report(Database& database, ActuatorId actuator, const OrderReport& report) {
@@ -126,8 +163,13 @@ void write_order_outcome(Database& database, ActuatorId actuator, const LoggedOu
 
 std::vector<StoredOrder> read_stored_orders(Database& database, const std::string& condition) {
   verify_order_rows(database, condition);
-  std::map<ActuatorId, OrderOutcomes> outcomes = read_outcomes(database, condition);
-  return read_order_rows(database, condition, outcomes);
+  std::vector<StoredOrder> orders;
+  for (auto& [actuator, rows] : read_rows_by_actuator(database, condition)) {
+    index_outcomes(rows);
+    std::ranges::move(rows.orders, std::back_inserter(orders));
+  }
+  sort_by_submission(orders);
+  return orders;
 }
 
 std::map<ActuatorId, ActuatorOrders> read_actuator_orders(Database& database, const std::string& condition) {

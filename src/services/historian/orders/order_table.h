@@ -17,12 +17,14 @@ void write_order_row(Database& database, const StoredOrder& order);
 void write_order_report(Database& database, ActuatorId actuator, const OrderReport& report);
 void write_order_outcome(Database& database, ActuatorId actuator, const LoggedOutcome& logged);
 
+bool have_same_row(const StoredOrder& first, const StoredOrder& second);
+
 // Those that satisfy the SQL `condition` on `order_id`, in order of submission.
 std::vector<StoredOrder> read_stored_orders(Database& database, const std::string& condition = "TRUE");
 // Of the actuators that have an order or a report.
 std::map<ActuatorId, ActuatorOrders> read_actuator_orders(Database& database,
                                                           const std::string& condition = "TRUE");
-// All of them, without a second check: prepare_database has just verified their rows.
+// All of them, without a second check: prepare_database verifies their rows.
 std::map<ActuatorId, ActuatorOrders> read_repaired_orders(Database& database);
 // The time of the last commit, on the clock of the boot that made it.
 int64_t read_heartbeat_ms(Database& database);

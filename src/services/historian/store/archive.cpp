@@ -23,8 +23,8 @@ constexpr uintmax_t kMinPrefetchedByteCount = 32 << 20;
 
 using StoredOrders = std::map<ActuatorId, ActuatorOrders>;
 
-// Years of orders take as long to load as all else at a boot, so a second connection reads them meanwhile. If
-// it finds their rows intact, nothing before the OrderQueue changes them. See
+// Years of orders take as long to load as all else at a boot, so a second connection reads them while this
+// one verifies them. If their rows are intact, nothing before the OrderQueue changes them. See
 // journal/five-years-of-history.md.
 std::future<StoredOrders> prefetch_orders(Database& database) {
   const auto* path = std::get_if<std::filesystem::path>(&database.get_location());
@@ -35,17 +35,17 @@ std::future<StoredOrders> prefetch_orders(Database& database) {
   return std::async(std::launch::async, [path = *path] {
     Database reader(path, StoreAccess::kReadOnly);
     reader.get_connection().begin_snapshot();
-    return read_actuator_orders(reader);
+    return read_repaired_orders(reader);
   });
 }
 
 StoredOrders take_orders(Database& database, std::future<StoredOrders>& prefetched_orders) {
   try {
-    if (prefetched_orders.valid()) {
+    if (prefetched_orders.valid() && !has_repaired_rows(database)) {
       return prefetched_orders.get();
     }
   } catch (const std::runtime_error&) {
-    // It has met rows that have been repaired since.
+    // This connection reports the failure if it persists.
   }
   return read_repaired_orders(database);
 }
