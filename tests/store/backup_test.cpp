@@ -12,6 +12,7 @@
 #include "services/historian/server/historian_server.h"
 #include "services/historian/store/clock_step_table.h"
 #include "services/historian/store/level_table.h"
+#include "services/historian/store/record_store.h"
 #include "services/historian/store/status_rows.h"
 #include "store/test_stores.h"
 
@@ -113,6 +114,33 @@ TEST_P(Backup, P2RestoresToAnEmptyStoreOfEitherKind) {
     restored.commit_reading(51);
     restored.commit_full_scrub();
     EXPECT_EQ(read_all_records(location)[50].volume_ml, 1);
+  }
+}
+
+TEST_P(Backup, P3AVolumeThatAnEarlierReleaseBookedAfterItSurvivesARestoreAndAMove) {
+  store.commit_readings(51, 53);
+  store.historian.reset();
+  {
+    // As after a migration, in a store where that release has booked 500 ml more.
+    Database database(store.location, StoreAccess::kReadWrite);
+    Transaction transaction(database);
+    RecordStore(database, store.catalogue.size()).update_volume(0, {1, 52}, 501);
+    database.execute(
+        "UPDATE totalisers SET total_ml = total_ml + 500, checksum = 0 WHERE site_id = 0; UPDATE "
+        "meter_ledgers SET "
+        "frozen_key = -1, checksum = 0; INSERT INTO unlisted_frozen_sites VALUES(0)");
+    transaction.commit();
+  }
+  const std::vector<StoredRecord> records = read_all_records(store.location);
+  const fs::path moved_path = directory.get_path() / "moved.sqlite";
+  restore_to(moved_path);
+  std::vector<std::string> warnings;
+  EXPECT_TRUE(carry_over_history(store.location, moved_path, store.catalogue,
+                                 derive_historian_keys({}, store.catalogue.size()), warnings));
+  restore_to(store.location);
+  for (const StoreLocation& location : {store.location, StoreLocation(moved_path)}) {
+    EXPECT_EQ(read_all_records(location), records);
+    EXPECT_THAT(HistorianReader(location).read_spill_totals()[0], ElementsAre(552));
   }
 }
 

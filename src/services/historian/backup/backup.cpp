@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <future>
+
 #include "platform/support/input_error.h"
 #include "platform/support/sort_unique.h"
 #include "services/historian/backup/history_merge.h"
@@ -18,19 +20,37 @@ namespace {
 
 namespace fs = std::filesystem;
 
+struct PreviousBackup {
+  Database database;
+  TableScan scan;
+};
+
+// Invalid if `path` has no file to replace.
+std::future<PreviousBackup> start_previous_scan(const fs::path& path) {
+  if (!exists(path) || is_empty(path)) {
+    return {};
+  }
+  return std::async(std::launch::async, [path] {
+    Database database(path, StoreAccess::kReadOnly);
+    TableScan scan = scan_tables(database);
+    return PreviousBackup{std::move(database), std::move(scan)};
+  });
+}
+
 // A nightly backup must not replace the only copy of the history by that of a store that has lost its disk.
-void check_replaceable(const fs::path& path, Database& snapshot, const VerifiedBackup& verified) {
+void check_replaceable(const fs::path& path, std::future<PreviousBackup>& pending_previous,
+                       Database& snapshot, const StoreScan& verified) {
   std::optional<std::string_view> table;
   try {
-    Database previous(path, StoreAccess::kReadOnly);
-    hide_damaged_rows(previous, true);
+    auto [previous, scan] = pending_previous.get();
+    hide_damaged_rows(previous, scan.damaged_tables);
     check_tables(previous.get_connection());
     check_catalogue(previous, read_stored_catalogue(snapshot));
     check_same_history(previous, snapshot);
     const auto has_all = [](const KeySet& keys, const KeySet& part) { return !keys.find_missing_keys(part); };
     table =
         std::ranges::equal(verified.keys, previous.get_records().read_key_sets(verified.keys.size()), has_all)
-            ? find_table_with_missing_rows(previous, snapshot)
+            ? find_table_with_missing_rows(previous, snapshot, list_differing_periods(scan, verified))
             : "records";
   } catch (const std::runtime_error& error) {
     throw InputError(
@@ -62,31 +82,51 @@ bool is_on_same_file_system(const fs::path& first, const fs::path& second) {
   throw std::runtime_error(fmt::format("{}, so no backup was written; {}", damage, advice));
 }
 
-VerifiedBackup write_backup(const StoreLocation& location, const fs::path& path,
-                            const BackupOptions& options) {
+StoreScan save_and_verify_snapshot(Database& store, const fs::path& path) {
+  const std::vector<SiteIndex> omitted_sites = save_snapshot(store, path);
+  Database snapshot(path, StoreAccess::kReadOnly);
+  StoreScan verified = verify_backup(snapshot);
+  verified.damaged_sites.insert(verified.damaged_sites.begin(), omitted_sites.begin(), omitted_sites.end());
+  return verified;
+}
+
+// SQLite copies each index as it is, so the check of the snapshot also finds a damaged index of `store`.
+StoreScan save_verified_snapshot(Database& store, const fs::path& path) {
+  try {
+    return save_and_verify_snapshot(store, path);
+  } catch (const std::runtime_error&) {
+    if (!store.get_connection().bypass_damaged_indexes()) {
+      throw;
+    }
+    return save_and_verify_snapshot(store, path);
+  }
+}
+
+StoreScan write_backup(const StoreLocation& location, const fs::path& path, const BackupOptions& options) {
   const sqlite::PartialDatabase partial(path);
   Database store = open_input_store(location, StoreAccess::kReadOnly);
-  store.get_connection().bypass_damaged_indexes();
-  std::vector<SiteIndex> damaged_sites = save_snapshot(store, partial.get_path());
-  VerifiedBackup verified;
+  std::future<PreviousBackup> pending_previous = start_previous_scan(path);
+  const StoreScan verified = save_verified_snapshot(store, partial.get_path());
   AccountTable accounts = options.accounts;
   {
     Database snapshot(partial.get_path(), StoreAccess::kReadOnly);
-    verified = verify_backup(snapshot);
     if (!verified.damaged_tables.empty()) {
       report_damage(fmt::format("{}: a row of the table `{}` is damaged", store.get_connection().get_name(),
                                 verified.damaged_tables.front()),
                     {kNoSite}, options);
     }
     check_tables(snapshot.get_connection());
-    damaged_sites.insert(damaged_sites.end(), verified.damaged_sites.begin(), verified.damaged_sites.end());
-    if (!damaged_sites.empty()) {
+    if (const std::vector<SiteIndex>& damaged_sites = verified.damaged_sites; !damaged_sites.empty()) {
       report_damage(fmt::format("{}: a record of site_id {} is damaged", store.get_connection().get_name(),
                                 damaged_sites.front()),
                     damaged_sites, options);
     }
-    if (exists(path) && !is_empty(path)) {
-      check_replaceable(path, snapshot, verified);
+    // Another backup may have written the file meanwhile.
+    if (!pending_previous.valid()) {
+      pending_previous = start_previous_scan(path);
+    }
+    if (pending_previous.valid()) {
+      check_replaceable(path, pending_previous, snapshot, verified);
       Database previous(path, StoreAccess::kReadOnly);
       accounts.merge_table(read_backup_accounts(previous, options.copy_key).value_or(AccountTable()));
     }
@@ -101,39 +141,18 @@ VerifiedBackup write_backup(const StoreLocation& location, const fs::path& path,
 
 }  // namespace
 
-VerifiedBackup verify_backup(Database& backup) {
-  Statement check(backup, "PRAGMA integrity_check(1)");
-  if (check.step() && check.get_text(0) != "ok") {
-    throw InputError(
-        fmt::format("{}: the file is malformed: {}", backup.get_connection().get_name(), check.get_text(0)));
-  }
-  check_catalogue_tables(backup.get_connection());
-  const std::vector<KeySet> expected_keys =
-      backup.get_records().read_key_sets(query_integer(backup, "SELECT count(*) FROM sites"));
-  VerifiedBackup verified{std::vector<KeySet>(expected_keys.size())};
-  for (const CheckedTable& table : list_checked_tables()) {
-    if (!find_damaged_rows(backup, table).empty()) {
-      verified.damaged_tables.push_back(table.name);
+StoreScan verify_backup(Database& backup) {
+  return scan_store(backup, [&] {
+    Statement check(backup, "PRAGMA integrity_check(1)");
+    if (check.step() && check.get_text(0) != "ok") {
+      throw InputError(fmt::format("{}: the file is malformed: {}", backup.get_connection().get_name(),
+                                   check.get_text(0)));
     }
-  }
-  for (size_t index = 0; index < expected_keys.size(); ++index) {
-    const auto site = static_cast<SiteIndex>(index);
-    bool is_damaged = false;
-    backup.get_records().scan_rows({.first_site = site, .last_site = site}, [&](const RecordRow& row) {
-      is_damaged |= row.is_damaged();
-      if (!row.is_damaged() && row.stored.record.kind != RecordKind::kGap) {
-        verified.keys[site].insert(row.stored.record.key);
-        ++verified.record_count;
-      }
-    });
-    if (is_damaged || verified.keys[site].find_missing_keys(expected_keys[site])) {
-      verified.damaged_sites.push_back(site);
-    }
-  }
-  return verified;
+    check_catalogue_tables(backup.get_connection());
+  });
 }
 
-BackupReport make_backup_report(const fs::path& path, const VerifiedBackup& backup) {
+BackupReport make_backup_report(const fs::path& path, const StoreScan& backup) {
   BackupReport report{weakly_canonical(absolute(path)).string()};
   std::ranges::transform(backup.keys, std::back_inserter(report.keys), &KeySet::get_ranges);
   return report;
@@ -158,7 +177,7 @@ BackupResult back_up_store(const StoreLocation& location, const fs::path& path,
                            const BackupOptions& options) {
   const auto* store_path = std::get_if<fs::path>(&location);
   check_backup_path(location, path);
-  const VerifiedBackup verified = write_backup(location, follow_links(path), options);
+  const StoreScan verified = write_backup(location, follow_links(path), options);
   BackupResult result{verified.record_count};
   if (store_path != nullptr && is_on_same_file_system(*store_path, path)) {
     result.warnings.push_back(

@@ -9,20 +9,14 @@
 
 #include "services/historian/backup/backup_accounts.h"
 #include "services/historian/backup/backup_report.h"
+#include "services/historian/backup/store_scan.h"
 
 namespace stormmesh {
 
-struct VerifiedBackup {
-  std::vector<KeySet> keys;  // By site: of the intact records.
-  uint64_t record_count = 0;
-  std::vector<SiteIndex> damaged_sites;
-  std::vector<std::string_view> damaged_tables;  // Of the CheckedTables.
-};
-
 // Reads every page, record and row of an SQLite store. Throws InputError if its structure is damaged.
-VerifiedBackup verify_backup(Database& backup);
+StoreScan verify_backup(Database& backup);
 
-BackupReport make_backup_report(const std::filesystem::path& path, const VerifiedBackup& backup);
+BackupReport make_backup_report(const std::filesystem::path& path, const StoreScan& backup);
 
 // Throws InputError if `path` is the store at `location`, or a directory or a device.
 void check_backup_path(const StoreLocation& location, const std::filesystem::path& path);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <set>
 #include <tuple>
 
@@ -75,10 +76,24 @@ void merge_rows(const StoreTable& table, Database& source, Database& target, std
                          fmt::join(table.columns, ", excluded."), condition));
 }
 
-void merge_levels(Database& source, Database& target, int64_t from_ms) {
+void merge_levels(Database& source, Database& target, std::span<const TimeRange> periods) {
   LevelTable levels(target);
   levels.import_status_history();
-  scan_levels(source, [&](const LevelRow& row) { levels.insert_row(row); }, {.from_ms = from_ms});
+  for (const TimeRange period : periods) {
+    scan_levels(
+        source, [&](const LevelRow& row) { levels.insert_row(row); }, period);
+  }
+}
+
+void merge_unverified_rows(MergeSource& source, Database& target) {
+  UnverifiedRows rows(target);
+  rows.merge_marks(source.database);
+  if (source.scan.has_level_without_checksum) {
+    rows.mark_levels(source.database);
+  }
+  if (source.scan.has_record_without_checksum) {
+    rows.mark_records(source.database);
+  }
 }
 
 // Of two rows of one order, the one from the operator's own request prevails, and then the later store's.
@@ -109,6 +124,9 @@ void merge_orders(Database& source, Database& target) {
         if (!order.is_final() && other.is_final()) {
           order.state = other.state;
           order.refusal = other.refusal;
+        }
+        if (have_same_row(order, found->second)) {
+          continue;
         }
       }
       write_order_row(target, order);
@@ -164,7 +182,8 @@ void merge_statuses(Database& source, Database& target) {
   }
 }
 
-bool has_missing_rows(const StoreTable& table, Database& part, Database& whole) {
+bool has_missing_rows(const StoreTable& table, Database& part, Database& whole,
+                      std::span<const TimeRange> level_periods) {
   switch (table.kind) {
     case TableKind::kHistory:
     case TableKind::kOrders:
@@ -172,7 +191,7 @@ bool has_missing_rows(const StoreTable& table, Database& part, Database& whole) 
     case TableKind::kAlarmActions:
       return !subtract_rows(read_alarm_action_rows(part), read_alarm_action_rows(whole)).empty();
     case TableKind::kLevels:
-      return !contains_levels(whole, part);
+      return !contains_levels(whole, part, level_periods);
     default:
       return false;
   }
@@ -180,7 +199,8 @@ bool has_missing_rows(const StoreTable& table, Database& part, Database& whole) 
 
 }  // namespace
 
-void merge_history_tables(Database& source, Database& target, int64_t levels_from_ms) {
+void merge_history_tables(MergeSource& merge_source, Database& target, const TableScan& target_scan) {
+  Database& source = merge_source.database;
   for (const StoreTable& table : list_store_tables()) {
     switch (table.kind) {
       case TableKind::kLocal:
@@ -194,10 +214,10 @@ void merge_history_tables(Database& source, Database& target, int64_t levels_fro
         merge_alarm_actions(source, target);
         break;
       case TableKind::kUnverifiedRows:
-        UnverifiedRows(target).merge_marks(source);
+        merge_unverified_rows(merge_source, target);
         break;
       case TableKind::kLevels:
-        merge_levels(source, target, levels_from_ms);
+        merge_levels(source, target, list_differing_periods(merge_source.scan, target_scan));
         break;
       case TableKind::kOrders:
         merge_orders(source, target);
@@ -213,9 +233,10 @@ void merge_history_tables(Database& source, Database& target, int64_t levels_fro
 }
 
 std::optional<std::string_view> find_table_with_missing_rows(Database& part, Database& whole,
+                                                             std::span<const TimeRange> level_periods,
                                                              TableKind last_kind) {
   for (const StoreTable& table : list_store_tables()) {
-    if (table.kind <= last_kind && has_missing_rows(table, part, whole)) {
+    if (table.kind <= last_kind && has_missing_rows(table, part, whole, level_periods)) {
       return table.kind == TableKind::kLevels ? "levels" : std::string_view(table.name);
     }
   }
@@ -229,7 +250,7 @@ std::optional<std::string_view> find_uncopied_table(Database& part, Database& wh
   };
   return std::ranges::equal(whole.get_records().read_key_sets(site_count),
                             part.get_records().read_key_sets(site_count), contains_keys)
-             ? find_table_with_missing_rows(part, whole, TableKind::kLevels)
+             ? find_table_with_missing_rows(part, whole, std::array{TimeRange{}}, TableKind::kLevels)
              : "records";
 }
 

@@ -8,13 +8,31 @@
 #include "services/historian/store/store_identity.h"
 
 namespace stormmesh {
+namespace {
+
+// A merge reads the whole of an SQLite store whose scan fails, and keeps what it has read until the failure.
+StoreScan scan_source(Database& store) {
+  try {
+    return scan_store(store);
+  } catch (const std::runtime_error&) {
+    if (std::holds_alternative<PostgresUri>(store.get_location())) {
+      throw;  // The connection is closed.
+    }
+    StoreScan scan{scan_tables(store)};
+    scan.has_record_without_checksum = true;
+    return scan;
+  }
+}
+
+}  // namespace
 
 std::string describe_omitted_rows(std::string_view table) {
   return fmt::format("damaged rows of the table `{}` were left out", table);
 }
 
-Database open_merge_source(const StoreLocation& location, const Catalogue& catalogue, uint64_t deployment_id,
-                           Database& reference, std::vector<std::string>& warnings) {
+MergeSource open_merge_source(const StoreLocation& location, const Catalogue& catalogue,
+                              uint64_t deployment_id, Database& reference,
+                              std::vector<std::string>& warnings) {
   Database store(location, StoreAccess::kSalvage);
   for (const std::string& table : store.get_connection().bypass_damaged_pages()) {
     warnings.push_back(describe_omitted_rows(table));
@@ -32,11 +50,11 @@ Database open_merge_source(const StoreLocation& location, const Catalogue& catal
   }
   // A reference that names this deployment is right, whatever the store holds.
   read_deployment_id(reference) ? check_same_history(store, reference) : check_same_history(reference, store);
-  for (const std::string_view table :
-       hide_damaged_rows(store, std::holds_alternative<std::filesystem::path>(location))) {
+  StoreScan scan = scan_source(store);
+  for (const std::string_view table : hide_damaged_rows(store, scan.damaged_tables)) {
     warnings.push_back(describe_omitted_rows(table));
   }
-  return store;
+  return {std::move(store), std::move(scan)};
 }
 
 }  // namespace stormmesh

@@ -15,14 +15,16 @@ RecordMerger::RecordMerger(const StoreLocation& location, const Catalogue& catal
       archive_(location, catalogue, options_),
       expected_keys_(catalogue.size()) {}
 
-void RecordMerger::merge_records(Database& source) {
+void RecordMerger::merge_records(MergeSource& source, const StoreScan& target_scan) {
   const size_t site_count = expected_keys_.size();
-  RecordStore store(source, site_count);
-  const std::vector<KeySet> damaged_keys = read_key_table(source, kDamagedKeyTable, site_count);
+  RecordStore store(source.database, site_count);
+  const std::vector<KeySet> damaged_keys = read_key_table(source.database, kDamagedKeyTable, site_count);
   for (size_t site = 0; site < site_count; ++site) {
     expected_keys_[site].insert(store.get_keys(site));
     expected_keys_[site].insert(damaged_keys[site]);
-    merge_site(source, site);
+    if (const std::optional<RecordKey> key = find_first_differing_key(source.scan, target_scan, site)) {
+      merge_site(source, site, *key);
+    }
     for (const Record& record : store.read_held_records(site)) {
       add_record(site, record);
     }
@@ -70,9 +72,14 @@ void RecordMerger::add_record(SiteIndex site, const Record& record) {
   add_item(batch.finish(false));
 }
 
-void RecordMerger::merge_site(Database& source, SiteIndex site) {
+void RecordMerger::merge_site(MergeSource& source, SiteIndex site, RecordKey first_key) {
   RecordKey last_key;
-  scan_intact_records(source, site, [&](const StoredRecord& stored) {
+  if (first_key != RecordKey{}) {
+    const KeySet earlier_keys =
+        source.scan.keys[site].select_keys({{}, {first_key.epoch, first_key.sequence - 1}});
+    last_key = earlier_keys.get_ranges().empty() ? RecordKey{} : earlier_keys.get_ranges().back().last;
+  }
+  const auto merge_record = [&](const StoredRecord& stored) {
     const RecordKey key = stored.record.key;
     if (!archive_.get_stored_keys(site).contains(key)) {
       if (ItemBuffer buffer; key != get_next_key(last_key)) {
@@ -84,7 +91,8 @@ void RecordMerger::merge_site(Database& source, SiteIndex site) {
       add_record(site, stored.record);  // It is kept as a conflict.
     }
     last_key = key;
-  });
+  };
+  scan_intact_records(source.database, site, merge_record, {first_key, kMaxRecordKey});
 }
 
 }  // namespace stormmesh

@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "services/historian/backup/merge_source.h"
 #include "services/historian/store/archive.h"
 
 namespace stormmesh {
@@ -13,7 +14,8 @@ class RecordMerger {
   RecordMerger(const StoreLocation& location, const Catalogue& catalogue, const HistorianKeys& keys,
                int64_t now_ms);
 
-  void merge_records(Database& source);
+  // The store has at least the records of `target_scan`.
+  void merge_records(MergeSource& source, const StoreScan& target_scan);
   void replay_order_records();
   // Leaves the records that no store had intact for the historian to repair. False if there are any.
   bool finish();
@@ -23,7 +25,7 @@ class RecordMerger {
   void store_items();
   void add_item(std::span<const uint8_t> bytes);
   void add_record(SiteIndex site, const Record& record);
-  void merge_site(Database& source, SiteIndex site);
+  void merge_site(MergeSource& source, SiteIndex site, RecordKey first_key);
 
   HistorianOptions options_;
   Archive archive_;

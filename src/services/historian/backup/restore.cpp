@@ -12,6 +12,7 @@
 #include "services/historian/backup/record_merger.h"
 #include "services/historian/backup/restore_lock.h"
 #include "services/historian/backup/store_copy.h"
+#include "services/historian/backup/unlisted_volumes.h"
 #include "services/historian/integrity/record_repair.h"
 #include "services/historian/integrity/table_checks.h"
 #include "services/historian/replication/peer_rows.h"
@@ -34,7 +35,7 @@ class ReplacedStores {
       tolerate_failure(path, [&] {
         stores_.push_back(
             open_merge_source(path, request.catalogue, request.keys.deployment_id, backup, warnings_));
-        if (stores_.back().get_connection().has_failed_read()) {
+        if (stores_.back().database.get_connection().has_failed_read()) {
           throw StoreAccessError(fmt::format("{}: a read of the file has failed", path.string()));
         }
       });
@@ -42,9 +43,9 @@ class ReplacedStores {
   }
 
   // A store that fails gives what it has given until then, and a warning.
-  void read_each(const std::function<void(Database&)>& read_store) {
-    for (Database& store : stores_) {
-      tolerate_failure(store.get_connection().get_name(), [&] { read_store(store); });
+  void read_each(const std::function<void(MergeSource&)>& read_store) {
+    for (MergeSource& store : stores_) {
+      tolerate_failure(store.database.get_connection().get_name(), [&] { read_store(store); });
     }
   }
 
@@ -67,16 +68,29 @@ class ReplacedStores {
 
   std::vector<std::string>& warnings_;
   bool skips_failed_reads_;
-  std::vector<Database> stores_;
+  std::vector<MergeSource> stores_;
 };
+
+StoreScan verify_despite_damaged_indexes(Database& backup) {
+  try {
+    return verify_backup(backup);
+  } catch (const std::runtime_error&) {
+    // `backup` may have prepared statements.
+    Database reopened = open_input_store(backup.get_location(), StoreAccess::kReadOnly);
+    if (!reopened.get_connection().bypass_damaged_indexes()) {
+      throw;
+    }
+    std::swap(backup, reopened);
+    return verify_backup(backup);
+  }
+}
 
 // A backup that may be restored.
 struct CheckedBackup {
   explicit CheckedBackup(const RestoreRequest& request)
       : database(open_input_store(request.backup_path, StoreAccess::kReadOnly)) {
     try {
-      database.get_connection().bypass_damaged_indexes();
-      verified = verify_backup(database);
+      verified = verify_despite_damaged_indexes(database);
       // The restored store's catalogue is checked too, once it has been repaired.
       if (verified.damaged_tables.empty()) {
         check_catalogue(database, request.catalogue);
@@ -106,16 +120,19 @@ struct CheckedBackup {
   }
 
   Database database;
-  VerifiedBackup verified;
+  StoreScan verified;
   std::optional<AccountTable> accounts;
 };
 
-void merge_history(ReplacedStores& sources, const fs::path& path, const RestoreRequest& request,
-                   std::vector<std::string>& warnings) {
+void merge_history(ReplacedStores& sources, const fs::path& path, const StoreScan& scan,
+                   const RestoreRequest& request, std::vector<std::string>& warnings) {
   Database target(path, StoreAccess::kReadWrite);
   prepare_database(target, request.catalogue, request.keys.deployment_id);
   Transaction transaction(target);
-  sources.read_each([&](Database& source) { merge_history_tables(source, target); });
+  sources.read_each([&](MergeSource& source) {
+    merge_history_tables(source, target, scan);
+    merge_unlisted_volumes(source.database, target, request.catalogue);
+  });
   for (const std::string_view table : delete_inconsistent_rows(target.get_connection())) {
     warnings.push_back(describe_omitted_rows(table));
   }
@@ -129,11 +146,11 @@ RestoreResult build_store(const RestoreRequest& request, CheckedBackup& backup,
   RestoreResult result{backup.verified.record_count};
   ReplacedStores sources(replaced_paths, request, backup.database, result.warnings);
   int64_t heartbeat_ms = read_stored_completeness(backup.database).heartbeat_ms;
-  sources.read_each([&](Database& source) {
-    heartbeat_ms = std::max(heartbeat_ms, read_stored_completeness(source).heartbeat_ms);
+  sources.read_each([&](MergeSource& source) {
+    heartbeat_ms = std::max(heartbeat_ms, read_stored_completeness(source.database).heartbeat_ms);
   });
-  sources.read_each([&](Database& source) {
-    for (const std::string& table : list_user_tables(source)) {
+  sources.read_each([&](MergeSource& source) {
+    for (const std::string& table : list_user_tables(source.database)) {
       result.warnings.push_back(
           fmt::format("the table `{}` is not the historian's, and was not merged; its rows since the backup "
                       "are only in the replaced store",
@@ -148,10 +165,10 @@ RestoreResult build_store(const RestoreRequest& request, CheckedBackup& backup,
     report_damaged_site(path, kNoSite, heartbeat_ms);
     result.warnings.push_back(describe_omitted_rows(table));
   }
-  merge_history(sources, path, request, result.warnings);
+  merge_history(sources, path, backup.verified, request, result.warnings);
   {
     RecordMerger merger(path, request.catalogue, request.keys, heartbeat_ms);
-    sources.read_each([&](Database& source) { merger.merge_records(source); });
+    sources.read_each([&](MergeSource& source) { merger.merge_records(source, backup.verified); });
     if (!merger.finish()) {
       result.warnings.push_back(describe_omitted_rows("record_rows"));
     }

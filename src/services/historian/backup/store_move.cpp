@@ -5,15 +5,13 @@
 #include "services/historian/backup/history_merge.h"
 #include "services/historian/backup/merge_source.h"
 #include "services/historian/backup/record_merger.h"
+#include "services/historian/backup/unlisted_volumes.h"
 #include "services/historian/orders/order_table.h"
 #include "services/historian/replication/peer_rows.h"
 #include "services/historian/sqlite/sqlite_files.h"
 
 namespace stormmesh {
 namespace {
-
-// A status is dated by its site, and may have waited in a gateway.
-constexpr int64_t kMaxStatusDelayMs = 86'400'000;
 
 std::vector<StoreLocation> list_sources(const StoreLocation& location) {
   std::vector<StoreLocation> sources;
@@ -24,19 +22,11 @@ std::vector<StoreLocation> list_sources(const StoreLocation& location) {
   return sources;
 }
 
-int64_t count_levels_before(Database& database, int64_t time_ms) {
-  return query_integer(database, fmt::format("SELECT count(*) FROM level_rows WHERE time_ms < {}", time_ms));
-}
-
-void merge_tables(Database& source, Database& target) {
+void merge_tables(MergeSource& source, Database& target, const StoreScan& target_scan,
+                  const Catalogue& catalogue) {
   Transaction transaction(target);
-  // Once the historian has run on `target`, its heartbeat no longer dates the backup.
-  const int64_t target_ms = read_heartbeat_ms(target);
-  const int64_t from_ms = target_ms - kMaxStatusDelayMs;
-  // A site's clock may be further behind than that.
-  const bool has_older_levels = target_ms <= read_heartbeat_ms(source) &&
-                                count_levels_before(source, from_ms) == count_levels_before(target, from_ms);
-  merge_history_tables(source, target, has_older_levels ? from_ms : INT64_MIN);
+  merge_history_tables(source, target, target_scan);
+  merge_unlisted_volumes(source.database, target, catalogue);
   mark_store_restored(target);
   transaction.commit();
 }
@@ -76,16 +66,18 @@ bool carry_over_history(const StoreLocation& old_location, const StoreLocation& 
     tolerate_failure([&] {
       auto target = std::make_unique<Database>(location, StoreAccess::kHistorian);
       prepare_database(*target, catalogue, keys.deployment_id);
-      Database source = open_merge_source(source_location, catalogue, keys.deployment_id, *target, warnings);
-      merge_tables(source, *target);
+      MergeSource source =
+          open_merge_source(source_location, catalogue, keys.deployment_id, *target, warnings);
+      const StoreScan target_scan = scan_store(*target);
+      merge_tables(source, *target, target_scan, catalogue);
       const int64_t heartbeat_ms = read_heartbeat_ms(*target);
       target.reset();
       RecordMerger merger(location, catalogue, keys, heartbeat_ms);
-      merger.merge_records(source);
+      merger.merge_records(source, target_scan);
       if (!merger.finish()) {
         warnings.push_back(describe_omitted_rows("record_rows"));
       }
-      is_complete &= !source.get_connection().has_failed_read();
+      is_complete &= !source.database.get_connection().has_failed_read();
     });
   }
   return is_complete;

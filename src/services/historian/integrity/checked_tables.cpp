@@ -128,9 +128,12 @@ std::string format_row_condition(const CheckedTable& table, std::span<const Dama
 }
 
 // A temporary name takes precedence. PostgreSQL resolves a view's names before it exists, and SQLite after.
-std::vector<std::string_view> hide_damaged_rows(Database& database, bool is_sqlite) {
+std::vector<std::string_view> hide_damaged_rows(Database& database,
+                                                std::span<const std::string_view> table_names) {
+  const bool is_sqlite = std::holds_alternative<std::filesystem::path>(database.get_location());
   std::vector<std::string_view> names;
-  for (const CheckedTable& table : kTables) {
+  for (const std::string_view name : table_names) {
+    const CheckedTable& table = get_checked_table(name);
     if (const std::vector<DamagedRow> rows = find_damaged_rows(database, table);
         !rows.empty() && !table.is_catalogue()) {
       database.execute(fmt::format("CREATE TEMP VIEW {0} AS SELECT * FROM {2}{0} WHERE NOT {1}", table.name,

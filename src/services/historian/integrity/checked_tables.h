@@ -82,8 +82,9 @@ std::vector<DamagedRow> find_damaged_rows(Database& database, const CheckedTable
 // An SQL condition that selects `rows`. It uses no index, since a damaged key is not where an index has it.
 std::string format_row_condition(const CheckedTable& table, std::span<const DamagedRow> rows);
 
-// Makes this connection read its store without its damaged rows, except those of the catalogue.
+// Makes this connection read `table_names` without their damaged rows, except those of the catalogue.
 // Returns the tables that have lost a row.
-std::vector<std::string_view> hide_damaged_rows(Database& database, bool is_sqlite);
+std::vector<std::string_view> hide_damaged_rows(Database& database,
+                                                std::span<const std::string_view> table_names);
 
 }  // namespace stormmesh

@@ -19,8 +19,11 @@ class UnverifiedRows {
   void mark_level(int64_t time_ms, int64_t site, int64_t asset_id) {
     insert_.run(site, time_ms, asset_id, "levels");
   }
-  // Marks all that `source` has marked, or holds without a checksum.
+  // Marks all that `source` has marked.
   void merge_marks(Database& source);
+  // These mark all that `source` holds without a checksum.
+  void mark_levels(Database& source);
+  void mark_records(Database& source);
 
  private:
   Statement insert_;

@@ -61,6 +61,12 @@ class MeterRegistry::LogReader {
   std::map<std::pair<SiteIndex, RecordKey>, std::vector<TotaliserLog>> scans_;
 };
 
+TotaliserLog MeterRegistry::Member::complete_log(TotaliserLog log, const SiteMeters& meters) const {
+  std::tie(log.site, log.revision, log.generation, log.replaces_meter, log.ledger) =
+      std::tie(id.site, revision, generation, replaces_meter, meters.get_ledgers()[id.index]);
+  return log;
+}
+
 MeterRegistry::MeterRegistry(const Catalogue& catalogue, bool uses_checkpoints)
     : uses_checkpoints_(uses_checkpoints) {
   std::unordered_map<std::string, size_t> indices_by_name;
@@ -131,12 +137,11 @@ std::vector<TotaliserLog> MeterRegistry::read_recent_logs(const Meter& meter, co
   for (int64_t length_ms = kOpenMs + kLeadInMs;; length_ms *= 2) {
     const bool is_whole = !uses_checkpoints_ || change_ms == kNeverMs || length_ms > kMaxRecordTimeMs;
     std::vector<TotaliserLog> logs;
-    for (const auto& [id, revision, generation, replaces_meter] : meter.members) {
-      const SiteMeters& meters = get_site(id.site);
-      TotaliserLog& log = logs.emplace_back(
-          reader.read_log(id, meters, is_whole ? std::nullopt : std::optional(change_ms - length_ms)));
-      std::tie(log.site, log.revision, log.generation, log.replaces_meter, log.ledger) =
-          std::tie(id.site, revision, generation, replaces_meter, meters.get_ledgers()[id.index]);
+    for (const Member& member : meter.members) {
+      const SiteMeters& meters = get_site(member.id.site);
+      logs.push_back(member.complete_log(
+          reader.read_log(member.id, meters, is_whole ? std::nullopt : std::optional(change_ms - length_ms)),
+          meters));
     }
     if (have_common_start(logs)) {
       return logs;
@@ -182,6 +187,19 @@ void MeterRegistry::correct_volumes(const SiteGetter& get_site, RecordStore& sto
   }
   for (const SiteIndex site : sites) {
     get_site(site).finish_commit();
+  }
+}
+
+void MeterRegistry::list_frozen_volumes(SiteIndex site, std::span<const SiteMeters> meters,
+                                        RecordStore& store, FrozenVolumes& frozen_volumes) const {
+  for (const size_t meter_index : meter_indices_.at(site)) {
+    std::vector<TotaliserLog> logs;
+    for (const Member& member : meters_[meter_index].members) {
+      const SiteMeters& site_meters = meters[member.id.site];
+      logs.push_back(member.complete_log(site_meters.read_logs(store, {})[member.id.index], site_meters));
+    }
+    replay_meter(logs);
+    std::ranges::for_each(logs, [&](const TotaliserLog& log) { frozen_volumes.store_volumes(log); });
   }
 }
 

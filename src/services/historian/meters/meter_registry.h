@@ -28,6 +28,10 @@ class MeterRegistry {
   // Call in each commit after that.
   void correct_volumes(const SiteGetter& get_site, RecordStore& store, MeterTable& table,
                        FrozenVolumes& frozen_volumes);
+  // Replays the whole logs of the meters of `site`, and writes only to `frozen_volumes`, which may belong to
+  // another store. `meters` is indexed by site.
+  void list_frozen_volumes(SiteIndex site, std::span<const SiteMeters> meters, RecordStore& store,
+                           FrozenVolumes& frozen_volumes) const;
 
  private:
   struct Member {
@@ -35,6 +39,9 @@ class MeterRegistry {
     uint32_t revision = 0;
     uint32_t generation = 0;
     bool replaces_meter = false;
+
+    // Adds to `log` the fields that do not come from its records.
+    TotaliserLog complete_log(TotaliserLog log, const SiteMeters& meters) const;
   };
 
   struct Meter {

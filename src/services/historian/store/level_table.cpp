@@ -127,7 +127,8 @@ void scan_levels(Database& database, const LevelVisitor& visit, TimeRange period
 }
 
 void scan_level_rows(Database& database, TimeRange period,
-                     const std::function<void(const LevelRow&, bool has_checksum)>& visit) {
+                     const std::function<void(const LevelRow&, bool has_checksum)>& visit,
+                     const std::function<void()>& skip_damaged_row) {
   // An open end also selects the rows whose time is damaged.
   const std::string condition =
       period == TimeRange{} ? "TRUE"
@@ -142,7 +143,11 @@ void scan_level_rows(Database& database, TimeRange period,
         const std::array values{row.get_value(0), row.get_value(1), row.get_value(2), row.get_value(3),
                                 row.get_value(4)};
         if (row.is_null(5) || (checksum != kNoChecksum && checksum != compute_values_checksum(values))) {
-          throw DamagedRowError(database.get_connection().get_name(), "level_rows", previous_ms);
+          if (!skip_damaged_row) {
+            throw DamagedRowError(database.get_connection().get_name(), "level_rows", previous_ms);
+          }
+          skip_damaged_row();
+          return;
         }
         previous_ms = row.get_integer(1);
         const int64_t actuator_index = row.get_integer(2);
@@ -154,7 +159,7 @@ void scan_level_rows(Database& database, TimeRange period,
       });
 }
 
-bool contains_levels(Database& whole, Database& part) {
+bool contains_levels(Database& whole, Database& part, std::span<const TimeRange> periods) {
   // A store of schema version 3 forgets its levels after two days.
   if (!has_levels(whole) && !has_levels(part)) {
     return true;
@@ -164,7 +169,7 @@ bool contains_levels(Database& whole, Database& part) {
   const int64_t thinned_until_ms = read_thinned_until_ms(whole);
   bool has_all = true;
   std::optional<int64_t> found_day;
-  scan_levels(part, [&](const LevelRow& row) {
+  const auto check_row = [&](const LevelRow& row) {
     // Thinning leaves some of each day.
     if (const int64_t day = row.time_ms / kDayLengthMs; row.time_ms < thinned_until_ms) {
       has_all = has_all && (std::exchange(found_day, day) == day ||
@@ -174,7 +179,10 @@ bool contains_levels(Database& whole, Database& part) {
     pass_parameters(row, [&](const auto&... values) {
       has_all = has_all && query.bind(values...).step() && query.get(0) == 0;
     });
-  });
+  };
+  for (const TimeRange period : periods) {
+    scan_levels(part, check_row, period);
+  }
   return has_all;
 }
 

@@ -47,11 +47,12 @@ class LevelTable {
 // By time, site and actuator, in bounded memory. A store without levels gives its `status_history`, by site.
 // `visit` must not use `database`.
 void scan_levels(Database& database, const LevelVisitor& visit, TimeRange period = {});
-// The same for the table alone. Both throw DamagedRowError.
+// The same for the table alone. Both throw DamagedRowError, unless `skip_damaged_row` is given.
 void scan_level_rows(Database& database, TimeRange period,
-                     const std::function<void(const LevelRow&, bool has_checksum)>& visit);
+                     const std::function<void(const LevelRow&, bool has_checksum)>& visit,
+                     const std::function<void()>& skip_damaged_row = {});
 
-// Whether `whole` has every level of `part`, other than those that it has thinned.
-bool contains_levels(Database& whole, Database& part);
+// Whether `whole` has every level of `part` in `periods`, other than those that it has thinned.
+bool contains_levels(Database& whole, Database& part, std::span<const TimeRange> periods);
 
 }  // namespace stormmesh
