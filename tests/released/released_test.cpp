@@ -20,6 +20,7 @@
 #include "services/historian/backup/store_move.h"
 #include "services/historian/orders/order_table.h"
 #include "services/historian/postgres/postgres_session.h"
+#include "services/historian/server/historian_config.h"
 #include "services/historian/store/catalogue_table.h"
 #include "services/historian/store/database.h"
 #include "store/test_historian.h"
@@ -343,7 +344,7 @@ class ReleasedPilot : public testing::Test {
       EXPECT_THAT(restore_store({target_path, catalogue, keys, backup_path}).warnings, testing::IsEmpty());
       expect_whole_store(target_path, level_count);
     }
-    back_up_and_report(path, backup_path);
+    back_up_and_report(path, backup_path, keys.copy_key);
     expect_whole_store(backup_path, store_level_count);
   }
 
@@ -427,6 +428,30 @@ TEST_F(Release839d36b, AHistorianKeepsEverythingInAPostgresStore) {
   load_postgres_dump("839d36b", server);
   { const Historian historian(server.get_uri(), catalogue, {.keys = keys}); }
   expect_whole_store(server.get_uri(), 42);
+}
+
+class ReleaseC804446 : public ReleasedPilot {
+ protected:
+  ReleaseC804446() : ReleasedPilot({"c804446", 150, 2, 34'400'000, "crew", 3'383'683'295}) {}
+};
+
+TEST_F(ReleaseC804446, AReaderAndAHistorianKeepEveryRecordLevelAndOrder) {
+  expect_whole_store_for_reader_and_historian(52);
+}
+
+TEST_F(ReleaseC804446, ItsBackupRestoresAndIsReplacedByTheNext) {
+  keys.copy_key = load_config<HistorianConfig>(path.parent_path() / "historian.toml").copy_key;
+  expect_whole_backups(52, 52);
+  Database backup(directory.get_path() / "pilot/backup.sqlite", StoreAccess::kReadOnly);
+  EXPECT_THAT(read_backup_accounts(backup, keys.copy_key),
+              testing::Optional(testing::Property(&AccountTable::is_empty, false)));
+}
+
+TEST_F(ReleaseC804446, AHistorianKeepsEverythingInAPostgresStore) {
+  const PostgresServer server;
+  load_postgres_dump("c804446", server);
+  { const Historian historian(server.get_uri(), catalogue, {.keys = keys}); }
+  expect_whole_store(server.get_uri(), 52);
 }
 
 }  // namespace
