@@ -314,11 +314,41 @@ TEST(ExactnessTest, OverdraftsThatCrossAHaloInOneStepFallBackToTheWholeNetwork) 
   EXPECT_GT(fallback_count, 0);
 }
 
-TEST(ExactnessTest, ANetworkWithAControlRuleStaysWhole) {
-  City city = make_flooding_city("standard");
-  city.model.rules.emplace_back();
-  EXPECT_EQ(
-      native::DecomposedSolver(city, {}, {.thread_count = 4, .min_node_count = 10}).get_subdomain_count(), 1);
+// Each pair of rules shuts a conduit or a structure for a minute, by the depth at another node.
+City add_remote_rules(City city) {
+  Model& model = city.model;
+  for (uint32_t link = 7; link < model.links.size(); link += 61) {
+    const RuleCondition is_deep{.left = {RuleAttribute::kNodeDepth, model.links[link - 5].to_node},
+                                .relation = RuleRelation::kGreater,
+                                .value = 0.2};
+    const auto has_lasted = [&](RuleAttribute attribute) {
+      return RuleCondition{.left = {attribute, link}, .relation = RuleRelation::kGreater, .value = 60};
+    };
+    model.rules.push_back({.conditions = {is_deep, has_lasted(RuleAttribute::kLinkTimeOpen)},
+                           .then_actions = {{.link = link, .setting = 0}}});
+    model.rules.push_back({.conditions = {has_lasted(RuleAttribute::kLinkTimeClosed)},
+                           .then_actions = {{.link = link, .setting = 1}}});
+  }
+  return city;
+}
+
+TEST(ExactnessTest, SubdomainsGiveTheSameBitsUnderControlRules) {
+  const City unruled_city = make_flooding_city("standard");
+  const City city = add_remote_rules(unruled_city);
+  const NetworkResults expected = run_whole_network(city);
+  EXPECT_FALSE(expected == run_whole_network(unruled_city));
+  for (const size_t thread_count : {3, 7}) {
+    native::DecomposedSolver solver(city, {}, {.thread_count = thread_count, .min_node_count = 10});
+    EXPECT_EQ(solver.get_subdomain_count(), thread_count);
+    EXPECT_TRUE(run_subdomains(city, solver) == expected) << thread_count << " threads";
+  }
+}
+
+TEST(ExactnessTest, ANetworkWithAPidRuleStaysWhole) {
+  City city = add_remote_rules(make_flooding_city("standard"));
+  city.model.rules.front().then_actions.front().kind = RuleActionKind::kPid;
+  const native::DecomposedSolver solver(city, {}, {.thread_count = 4, .min_node_count = 10});
+  EXPECT_EQ(solver.get_subdomain_count(), 1);
 }
 
 }  // namespace

@@ -49,7 +49,7 @@ std::vector<uint32_t> run_storage_trial(const City& city, const DrainageTree& tr
       storing_sites.push_back(&config);
     }
   }
-  const DesignStorms storms(design_storm_mm_per_h, runner);
+  DesignStorms storms(design_storm_mm_per_h, runner);
   while (!storing_sites.empty()) {
     std::vector<StoringSite> full_sites;
     for (const SiteConfig* config : storing_sites) {

@@ -41,59 +41,75 @@ Curve compute_load_factors(std::span<const CurvePoint> steps_mm_per_h) {
 }
 
 // The control law at its worst: it frees no volume until it is released. Indices are local to a subdomain.
-class StorageHolder {
+class StorageHolders {
  public:
-  StorageHolder(const Site& site, const StoringSite& storing_site, ReleaseTimes release,
-                const native::Subdomain& subdomain, const native::Solver& solver)
-      : held_depth_m_(storing_site.depth_m),
-        opening_time_s_(storing_site.config->reach.flood_flow_m3s > 0 ? release.detection_s : INFINITY) {
-    const NodeDepths depths_m = solver.get_node_depths_m();
-    depth_m_ = &depths_m.values_m[depths_m.indices[subdomain.find_node(site.node)]];
+  explicit StorageHolders(native::Solver& solver) : solver_(solver) {}
+
+  void add_site(const Site& site, const StoringSite& storing_site, ReleaseTimes release,
+                const native::Subdomain& subdomain) {
+    const uint32_t node = subdomain.find_node(site.node);
+    if (node == kNoIndex) {
+      return;
+    }
     const double revocation_delay_s =
         storing_site.revoking_level == kUnknownRain
             ? INFINITY
             : kRevocationDelaySPerMmPerH * kRainLevelsMmPerH[storing_site.revoking_level];
-    handover_time_s_ =
-        held_depth_m_ == 0 ? 0 : std::min(release.failure_s, release.cloudburst_s + revocation_delay_s);
     for (size_t index = 0; const ActuatorConfig& actuator : storing_site.config->actuators) {
       const uint32_t link = subdomain.find_link(site.actuators[index++].link);
-      if (!actuator.is_left_to_model && link != kNoIndex) {
-        const bool is_gate = actuator.limits.kind == ActuatorKind::kGate;
-        const float stroke_s = is_gate ? convert_to_seconds(actuator.limits.stroke) : 0;
-        drives_.push_back({link, stroke_s > 0 ? 1 / stroke_s : INFINITY, is_gate});
+      if (actuator.is_left_to_model || link == kNoIndex) {
+        continue;
       }
+      const bool is_gate = actuator.limits.kind == ActuatorKind::kGate;
+      const float stroke_s = is_gate ? convert_to_seconds(actuator.limits.stroke) : 0;
+      drives_.push_back(
+          {.handover_time_s = storing_site.depth_m == 0
+                                  ? 0
+                                  : std::min(release.failure_s, release.cloudburst_s + revocation_delay_s),
+           .opening_time_s = storing_site.config->reach.flood_flow_m3s > 0 ? release.detection_s : INFINITY,
+           .depth_index = solver_.get_node_depths_m().indices[node],
+           .held_depth_m = storing_site.depth_m,
+           .link = link,
+           .rate_per_s = stroke_s > 0 ? 1 / stroke_s : INFINITY,
+           .is_gate = is_gate});
     }
   }
 
-  // Driving a link to its present target, or releasing it again, changes nothing.
-  void drive_links(double time_s, native::Solver& solver) const {
-    if (time_s >= handover_time_s_) {
-      for (const Drive& drive : drives_) {
-        solver.release_link(drive.link);
-      }
-      return;
-    }
-    const float fill = *depth_m_ / held_depth_m_;
-    const float opening =
-        time_s >= opening_time_s_ ? 1 : std::clamp(1 + (fill - 1) / kHoldBandFraction, 0.0F, 1.0F);
+  // What it remembers depends on the time alone, so it is the same in a halo.
+  void operator()(int64_t time_ms) {
+    const double time_s = static_cast<double>(time_ms) / 1000;
+    const std::span<const float> depths_m = solver_.get_node_depths_m().values_m;
+    bool has_handed_over = false;
     for (const Drive& drive : drives_) {
-      if (drive.is_gate || opening == 0 || opening == 1) {
-        solver.drive_link(drive.link, opening, drive.rate_per_s);
+      if (time_s >= drive.handover_time_s) {
+        solver_.release_link(drive.link);
+        has_handed_over = true;
+        continue;
       }
+      const float fill = depths_m[drive.depth_index] / drive.held_depth_m;
+      const float opening =
+          time_s >= drive.opening_time_s ? 1 : std::clamp(1 + (fill - 1) / kHoldBandFraction, 0.0F, 1.0F);
+      if (drive.is_gate || opening == 0 || opening == 1) {
+        solver_.drive_link(drive.link, opening, drive.rate_per_s);
+      }
+    }
+    if (has_handed_over) {
+      std::erase_if(drives_, [=](const Drive& drive) { return time_s >= drive.handover_time_s; });
     }
   }
 
  private:
   struct Drive {
+    double handover_time_s;
+    double opening_time_s;
+    uint32_t depth_index;
+    float held_depth_m;
     uint32_t link;
     float rate_per_s;
     bool is_gate;
   };
 
-  const float* depth_m_ = nullptr;  // In the solver.
-  float held_depth_m_;
-  double opening_time_s_;
-  double handover_time_s_ = 0;
+  native::Solver& solver_;
   std::vector<Drive> drives_;
 };
 
@@ -145,18 +161,11 @@ void StormRunner::select_rain(std::span<const CurvePoint> steps_mm_per_h) {
 void StormRunner::advance_to(double end_s, std::span<const StoringSite> storing_sites, ReleaseTimes release,
                              std::span<double> link_volumes_m3) {
   const auto make_task = [&](const native::Subdomain& subdomain, native::Solver& solver) {
-    std::vector<StorageHolder> holders;
-    for (const StoringSite& storing_site : storing_sites) {
-      if (const Site& site = city_.sites[storing_site.config->site];
-          subdomain.find_node(site.node) != kNoIndex) {
-        holders.emplace_back(site, storing_site, release, subdomain, solver);
-      }
+    StorageHolders holders(solver);
+    for (const StoringSite& site : storing_sites) {
+      holders.add_site(city_.sites[site.config->site], site, release, subdomain);
     }
-    return [holders = std::move(holders), &solver](int64_t time_ms) {
-      for (const StorageHolder& holder : holders) {
-        holder.drive_links(static_cast<double>(time_ms) / 1000, solver);
-      }
-    };
+    return holders;
   };
   solver_->advance(std::llround(end_s * 1000) - solver_->get_time_ms(), make_task, link_volumes_m3);
 }

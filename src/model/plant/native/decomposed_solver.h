@@ -38,8 +38,8 @@ struct DecompositionOptions {
   size_t thread_count = 1;
   // The other options are for tests and benchmarks.
   size_t min_node_count = 192;  // That a subdomain owns. With fewer, the halos outweigh the gain.
-  size_t window_step_count = 3;
-  size_t halo_depth = 4;  // One link for each step, and one for an overdraft.
+  size_t window_step_count = 2;
+  size_t halo_depth = 3;  // One link for each step, and one for an overdraft.
 };
 
 // Gives the same bits as make_native_hydraulics() without the longer steps of dry weather, or throws
@@ -47,7 +47,7 @@ struct DecompositionOptions {
 class DecomposedSolver {
  public:
   // Called at the start of each period, with the time. It may drive the links that leave a node by that
-  // node's depth, and must keep no state, since it also acts on the halo.
+  // node's depth, and must remember no depth, since it also acts on the halo.
   using PeriodTask = std::function<void(int64_t time_ms)>;
   using PeriodTaskFactory = std::function<PeriodTask(const Subdomain&, Solver&)>;
 

@@ -55,7 +55,7 @@ void Halo::connect_members(const Model& model, std::span<const uint32_t> owner_b
       const uint32_t source_link = members[owner].subdomain->find_link(link);
       channel.source.slots.push_back(members[owner].solver->get_layout().slot_by_link[source_link]);
       channel.destination.slots.push_back(layout.slot_by_link[local_link]);
-      if (model.links[link].kind != LinkKind::kConduit) {
+      if (model.links[link].kind != LinkKind::kConduit || !model.rules.empty()) {
         channel.source.controlled_links.push_back(source_link);
         channel.destination.controlled_links.push_back(local_link);
       }

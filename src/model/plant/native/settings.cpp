@@ -25,13 +25,9 @@ Settings::Settings(const Model& model)
 void Settings::set_control(uint32_t link, const LinkControl& control) {
   settings_[link] = control.setting;
   authorities_[link] = control.authorities;
+  motions_[link].switch_time_ms = control.switch_time_ms;
   motions_[link].rule_target = control.rule_target;
   start_motion(link, control.target, control.rate_per_s);
-}
-
-void Settings::drive(uint32_t link, float target, float rate_per_s) {
-  authorities_[link] |= kDriverAuthority;
-  start_motion(link, std::clamp(target, 0.0F, 1.0F), rate_per_s);
 }
 
 void Settings::release(uint32_t link) {
@@ -79,16 +75,6 @@ std::span<const uint32_t> Settings::move(int64_t time_ms, float step_s) {
     }
   }
   return moved_links_;
-}
-
-void Settings::start_motion(uint32_t link, float target, float rate_per_s) {
-  Motion& motion = motions_[link];
-  motion.target = target;
-  motion.rate_per_s = rate_per_s;
-  if (!motion.is_listed && target != settings_[link]) {
-    motion.is_listed = true;
-    moving_links_.push_back(link);
-  }
 }
 
 void Settings::set_setting(uint32_t link, float setting, int64_t time_ms) {

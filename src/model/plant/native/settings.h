@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -8,8 +9,9 @@
 
 namespace stormmesh::native {
 
-// All dynamic state of one link's setting, but for the time of its last switch, which only rules read.
+// All dynamic state of one link's setting.
 struct LinkControl {
+  int64_t switch_time_ms;
   float setting;
   float target;
   float rate_per_s;
@@ -33,12 +35,16 @@ class Settings {
 
   LinkControl get_control(uint32_t link) const {
     const Motion& motion = motions_[link];
-    return {settings_[link], motion.target, motion.rate_per_s, motion.rule_target, authorities_[link]};
+    return {motion.switch_time_ms, settings_[link],    motion.target,
+            motion.rate_per_s,     motion.rule_target, authorities_[link]};
   }
   void set_control(uint32_t link, const LinkControl& control);
 
   // See Hydraulics::drive_link() and Hydraulics::release_link().
-  void drive(uint32_t link, float target, float rate_per_s);
+  void drive(uint32_t link, float target, float rate_per_s) {
+    authorities_[link] |= kDriverAuthority;
+    start_motion(link, std::clamp(target, 0.0F, 1.0F), rate_per_s);
+  }
   void release(uint32_t link);
 
   // The action holds the link until clear_rule_action().
@@ -75,7 +81,15 @@ class Settings {
     uint32_t is_listed = 0;  // In moving_links_. Four bytes wide, so that checkpoints have no padding.
   };
 
-  void start_motion(uint32_t link, float target, float rate_per_s);
+  void start_motion(uint32_t link, float target, float rate_per_s) {
+    Motion& motion = motions_[link];
+    motion.target = target;
+    motion.rate_per_s = rate_per_s;
+    if (!motion.is_listed && target != settings_[link]) {
+      motion.is_listed = true;
+      moving_links_.push_back(link);
+    }
+  }
   void set_setting(uint32_t link, float setting, int64_t time_ms);
 
   const Model& model_;

@@ -179,8 +179,8 @@ void Solver::bring_stores_into_range() {
   inlets_.return_floods(out_of_range_stores_);
   for (const uint32_t store : out_of_range_stores_) {
     discharges_.collect_flood(store);
-    stores_.refresh_depth(store);
   }
+  stores_.refresh_corrected_depths(out_of_range_stores_);
 }
 
 void Solver::apply_setting(uint32_t link) {

@@ -14,6 +14,15 @@ constexpr double kMaxVolumeMl = 0x1p50;
 // So wide that no volume changes its depth.
 AreaSegment make_outfall_segment(float depth_m) { return {-1e9F, 1e9F, depth_m, 1e18F, 0}; }
 
+void write_segment(const AreaSegment& segment, StoreBlock& block, size_t lane) {
+  block.low_volume_m3[lane] = segment.low_volume_m3;
+  block.high_volume_m3[lane] = segment.high_volume_m3;
+  block.low_depth_m[lane] = segment.low_depth_m;
+  block.low_area_m2[lane] = segment.low_area_m2;
+  block.area_slope_m[lane] = segment.area_slope_m;
+  block.min_predicted_depth_m[lane] = segment.min_predicted_depth_m;
+}
+
 }  // namespace
 
 Stores::Stores(const City& city, const Sections& sections, const Layout& layout, const Kernels& kernels,
@@ -41,6 +50,7 @@ Stores::Stores(const City& city, const Sections& sections, const Layout& layout,
                       std::llround(std::min(segments.back().high_volume_m3 * kMlPerM3, kMaxVolumeMl))};
     segments_.insert(segments_.end(), segments.begin(), segments.end());
     base_compliance_scales_s_[store] = kComplianceFactor * city.adjacency.get_links(node).size() * step_s;
+    load_segment(store, segments.front());
     select_segment(store);
   }
   scale_step(1);
@@ -83,7 +93,11 @@ void Stores::scale_step(float ratio) {
 void Stores::update_depths(Slice slice, std::vector<uint32_t>& stale_stores) {
   const size_t first_block = slice.get_begin(blocks_.size());
   uint32_t* found_stores = kernel_stale_stores_.data() + first_block * kLaneCount;
-  const size_t count = run_kernel(first_block, slice.get_end(blocks_.size()) - first_block, found_stores);
+  const StoreArrays arrays{volumes_ml_.data(), previous_volumes_m3_.data(), volumes_m3_.data(),
+                           depths_m_.data(), signals_.data()};
+  const size_t count =
+      kernels_.update_stores(blocks_.data() + first_block, slice.get_end(blocks_.size()) - first_block,
+                             arrays, first_block * kLaneCount, found_stores);
   for (const uint32_t store : std::span(found_stores, count)) {
     __builtin_prefetch(&ranges_[store]);
     stale_stores.push_back(store);
@@ -92,25 +106,61 @@ void Stores::update_depths(Slice slice, std::vector<uint32_t>& stale_stores) {
 
 // Separate passes let the cache misses on the area tables overlap.
 void Stores::refresh_depths(std::vector<uint32_t>& stale_stores) {
-  for (const uint32_t store : stale_stores) {
-    __builtin_prefetch(segments_.data() + ranges_[store].current);
-  }
   const auto is_in_range = [this](uint32_t store) {
     return volumes_ml_[store] >= 0 && volumes_ml_[store] <= ranges_[store].capacity_ml;
   };
   for (const uint32_t store : stale_stores) {
-    if (is_in_range(store)) {
-      refresh_depth(store);
-    }
+    __builtin_prefetch(segments_.data() + ranges_[store].current);
   }
+  refresh_selected(stale_stores, is_in_range);
   std::erase_if(stale_stores, is_in_range);
 }
 
-void Stores::refresh_depth(uint32_t store) {
-  if (!is_outfall(store)) {
-    select_segment(store);
-    uint32_t stale_stores[kLaneCount];
-    run_kernel(store / kLaneCount, 1, stale_stores);
+void Stores::refresh_corrected_depths(std::span<const uint32_t> stores) {
+  refresh_selected(stores, [](uint32_t /*store*/) { return true; });
+}
+
+// The stores lie in many blocks, so they are packed into the lanes of one for each call of the kernel.
+[[gnu::flatten]] void Stores::refresh_selected(std::span<const uint32_t> stores, const auto& is_selected) {
+  if (stores.empty()) {
+    return;
+  }
+  struct Batch {
+    StoreBlock block;
+    int64_t volumes_ml[kLaneCount];
+    float previous_volumes_m3[kLaneCount];
+    float volumes_m3[kLaneCount];
+    float depths_m[kLaneCount];
+    StoreSignal signals[kLaneCount];
+    uint32_t stores[kLaneCount];
+    uint32_t stale_lanes[kLaneCount];
+  } batch{};
+  for (auto next = stores.begin(); next != stores.end();) {
+    size_t count = 0;
+    for (; next != stores.end() && count < kLaneCount; ++next) {
+      if (const uint32_t store = *next; is_selected(store) && !is_outfall(store)) {
+        select_segment(store);
+        write_segment(segments_[ranges_[store].current], batch.block, count);
+        batch.block.compliance_scale_s[count] =
+            blocks_[store / kLaneCount].compliance_scale_s[store % kLaneCount];
+        batch.volumes_ml[count] = volumes_ml_[store];
+        batch.previous_volumes_m3[count] = previous_volumes_m3_[store];
+        batch.stores[count++] = store;
+      }
+    }
+    if (count == 0) {
+      return;
+    }
+    kernels_.update_stores(
+        &batch.block, 1,
+        {batch.volumes_ml, batch.previous_volumes_m3, batch.volumes_m3, batch.depths_m, batch.signals}, 0,
+        batch.stale_lanes);
+    for (size_t lane = 0; lane < count; ++lane) {
+      const uint32_t store = batch.stores[lane];
+      volumes_m3_[store] = batch.volumes_m3[lane];
+      depths_m_[store] = batch.depths_m[lane];
+      signals_[store] = batch.signals[lane];
+    }
   }
 }
 
@@ -125,6 +175,7 @@ void Stores::select_segments() {
 void Stores::select_segment(uint32_t store) {
   const float volume_m3 = static_cast<float>(volumes_ml_[store]) * float{1 / kMlPerM3};
   SegmentRange& range = ranges_[store];
+  const uint32_t previous = range.current;
   while (range.current > range.first && volume_m3 < segments_[range.current].low_volume_m3) {
     --range.current;
   }
@@ -132,25 +183,14 @@ void Stores::select_segment(uint32_t store) {
          volume_m3 >= segments_[range.current].high_volume_m3) {
     ++range.current;
   }
-  load_segment(store, segments_[range.current]);
+  // A store that floods is stale in every step, and stays in its last segment.
+  if (range.current != previous) {
+    load_segment(store, segments_[range.current]);
+  }
 }
 
 void Stores::load_segment(uint32_t store, const AreaSegment& segment) {
-  StoreBlock& block = blocks_[store / kLaneCount];
-  const size_t lane = store % kLaneCount;
-  block.low_volume_m3[lane] = segment.low_volume_m3;
-  block.high_volume_m3[lane] = segment.high_volume_m3;
-  block.low_depth_m[lane] = segment.low_depth_m;
-  block.low_area_m2[lane] = segment.low_area_m2;
-  block.area_slope_m[lane] = segment.area_slope_m;
-  block.min_predicted_depth_m[lane] = segment.min_predicted_depth_m;
-}
-
-size_t Stores::run_kernel(size_t first_block, size_t block_count, uint32_t* stale_stores) {
-  const StoreArrays arrays{volumes_ml_.data(), previous_volumes_m3_.data(), volumes_m3_.data(),
-                           depths_m_.data(), signals_.data()};
-  return kernels_.update_stores(blocks_.data() + first_block, block_count, arrays, first_block * kLaneCount,
-                                stale_stores);
+  write_segment(segment, blocks_[store / kLaneCount], store % kLaneCount);
 }
 
 }  // namespace stormmesh::native

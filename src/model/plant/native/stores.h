@@ -70,9 +70,9 @@ class Stores {
   // appends those to `stale_stores`, ascending.
   void update_depths(Slice slice, std::vector<uint32_t>& stale_stores);
   // Refreshes and removes each of `stale_stores`, but for those that are negative or over their capacity.
-  // These need refresh_depth() once they are in range.
+  // These need refresh_corrected_depths() once they are in range.
   void refresh_depths(std::vector<uint32_t>& stale_stores);
-  void refresh_depth(uint32_t store);
+  void refresh_corrected_depths(std::span<const uint32_t> stores);
 
   // Follows a restore, so that the next step finds the same stores stale as it would have without one.
   void select_segments();
@@ -95,7 +95,7 @@ class Stores {
 
   void select_segment(uint32_t store);
   void load_segment(uint32_t store, const AreaSegment& segment);
-  size_t run_kernel(size_t first_block, size_t block_count, uint32_t* stale_stores);
+  void refresh_selected(std::span<const uint32_t> stores, const auto& is_selected);
 
   const Kernels& kernels_;
   std::vector<AreaSegment> segments_;

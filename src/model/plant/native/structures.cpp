@@ -91,7 +91,7 @@ void Structures::add_pump(uint32_t slot, uint32_t link_index) {
                     kind});
 }
 
-void Structures::update_flows(Slice slice, const LinkArrays& links, int64_t time_ms) {
+[[gnu::flatten]] void Structures::update_flows(Slice slice, const LinkArrays& links, int64_t time_ms) {
   for (const Pump& pump : pump_partition_.select(slice, pumps_)) {
     switch_by_depth(pump, stores_.get_depth_m(links.from_stores[pump.slot]), time_ms);
     const bool is_on = settings_.get_setting(pump.link) > 0;

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "model/city/runoff_outlet.h"
+#include "model/plant/native/rule_groups.h"
 #include "model/plant/native/sections.h"
 
 namespace stormmesh::native {
@@ -73,22 +74,29 @@ bool is_instantaneous(const Link& link) {
                                       : link.kind == LinkKind::kConduit && !is_true_conduit(link);
 }
 
-Subdomain add_halo(const City& city, std::span<const uint32_t> owned_nodes, size_t halo_depth) {
+Subdomain add_halo(const City& city, const RuleGroups& groups, std::span<const uint32_t> owned_nodes,
+                   size_t halo_depth) {
   const Model& model = city.model;
   std::vector<uint32_t> distances(model.nodes.size(), kNoIndex);
+  std::deque<uint32_t> queue;
+  const auto reach_node = [&](uint32_t node, uint32_t distance) {
+    if (distance <= halo_depth && distance < distances[node]) {
+      distances[node] = distance;
+      queue.push_back(node);
+    }
+  };
   for (const uint32_t node : owned_nodes) {
-    distances[node] = 0;
+    reach_node(node, 0);
   }
-  for (std::deque<uint32_t> queue(owned_nodes.begin(), owned_nodes.end()); !queue.empty();
-       queue.pop_front()) {
+  for (; !queue.empty(); queue.pop_front()) {
     const uint32_t node = queue.front();
     for (const uint32_t link : city.adjacency.get_links(node)) {
-      const uint32_t other = get_other_node(model.links[link], node);
-      const uint32_t distance = distances[node] + (is_instantaneous(model.links[link]) ? 0 : 1);
-      if (distance <= halo_depth && distance < distances[other]) {
-        distances[other] = distance;
-        queue.push_back(other);
-      }
+      reach_node(get_other_node(model.links[link], node),
+                 distances[node] + (is_instantaneous(model.links[link]) ? 0 : 1));
+    }
+    reach_node(groups.get_representative(node), distances[node]);
+    for (const uint32_t member : groups.get_members(node)) {
+      reach_node(member, distances[node]);
     }
   }
   Subdomain subdomain;
@@ -118,7 +126,7 @@ bool is_decomposable(const Model& model) {
   const bool evaporates = model.evaporation.series != kNoIndex ||
                           std::ranges::any_of(model.evaporation.monthly_mps, is_positive) ||
                           std::ranges::any_of(model.climate.added_evaporation_mps, is_positive);
-  return model.options.routing == FlowRouting::kDynamicWave && !evaporates && model.rules.empty() &&
+  return model.options.routing == FlowRouting::kDynamicWave && !evaporates && are_rules_independent(model) &&
          model.inlets.empty() && model.lid_units.empty() && model.aquifers.empty() &&
          model.rdii_inflows.empty() && model.dry_weather_inflows.empty() &&
          std::ranges::none_of(model.nodes,
@@ -134,10 +142,10 @@ bool is_decomposable(const Model& model) {
 
 Decomposition decompose_network(const City& city, std::span<const uint32_t> node_order, size_t max_count,
                                 size_t halo_depth) {
-  Decomposition decomposition{.owner_by_node = std::vector<uint32_t>(node_order.size())};
+  std::vector<uint32_t> owner_by_node(node_order.size());
   SpanningForest forest(city, node_order);
-  for (size_t remaining_count = node_order.size(); remaining_count > 0;) {
-    const size_t open_count = max_count - decomposition.subdomains.size();
+  for (size_t owner = 0, remaining_count = node_order.size(); remaining_count > 0; ++owner) {
+    const size_t open_count = max_count - owner;
     const size_t size = (remaining_count + open_count - 1) / open_count;
     const auto tolerance =
         open_count > 1 ? static_cast<size_t>(kSizeTolerance * static_cast<double>(size)) : 0;
@@ -146,10 +154,25 @@ Decomposition decompose_network(const City& city, std::span<const uint32_t> node
       forest.remove_subtree(size + tolerance - nodes.size(), nodes);
     }
     for (const uint32_t node : nodes) {
+      owner_by_node[node] = owner;
+    }
+    remaining_count -= nodes.size();
+  }
+  const RuleGroups groups(city.model);
+  std::vector<std::vector<uint32_t>> nodes_by_owner(max_count);
+  for (uint32_t node = 0; node < owner_by_node.size(); ++node) {
+    owner_by_node[node] = owner_by_node[groups.get_representative(node)];
+    nodes_by_owner[owner_by_node[node]].push_back(node);
+  }
+  Decomposition decomposition{.owner_by_node = std::move(owner_by_node)};
+  for (const std::vector<uint32_t>& nodes : nodes_by_owner) {
+    if (nodes.empty()) {
+      continue;
+    }
+    for (const uint32_t node : nodes) {
       decomposition.owner_by_node[node] = decomposition.subdomains.size();
     }
-    decomposition.subdomains.push_back(add_halo(city, nodes, halo_depth));
-    remaining_count -= nodes.size();
+    decomposition.subdomains.push_back(add_halo(city, groups, nodes, halo_depth));
   }
   return decomposition;
 }
@@ -202,6 +225,7 @@ City SubdomainExtractor::extract_city(const Subdomain& subdomain) const {
     subcatchment.outlet_node = subdomain.find_node(subcatchment.outlet_node);
     subcatchment.outlet_subcatchment = find_index(subcatchments, subcatchment.outlet_subcatchment);
   }
+  extract_rules(whole, subdomain, model);
   city.adjacency = NodeAdjacency(model);
   return city;
 }

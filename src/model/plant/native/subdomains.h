@@ -26,12 +26,12 @@ struct Decomposition {
   std::vector<Subdomain> subdomains;
 };
 
-// Whether all that `model` describes acts only between the two ends of a link, and water leaves only at
-// outfalls and by flooding.
+// Whether all that `model` describes acts only between the two ends of a link or within a rule, and water
+// leaves only at outfalls and by flooding.
 bool is_decomposable(const Model& model);
 
 // At most `max_count` subdomains of about equal size, each with the nodes within `halo_depth` links of its
-// own. `node_order` is from order_nodes_depth_first().
+// own. The nodes of a control rule have one owner. `node_order` is from order_nodes_depth_first().
 Decomposition decompose_network(const City& city, std::span<const uint32_t> node_order, size_t max_count,
                                 size_t halo_depth);
 
