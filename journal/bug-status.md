@@ -8,7 +8,7 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | ids | state | test or entry |
 | --- | --- | --- |
 | CL7, CL11, CL12, CN16, TT1 | open | script |
-| CL6, CL8, CN12, TC4, TC9, TC13 | open | script |
+| CL6, CL8, CN12, TC4, TC9 | open | script |
 | CN21, LM2, LM6, LM9, OR2, OR4, OR6, TC10 | open | script |
 | LH2, LH11, LM3, LM5, TT11 | open | script |
 | MP1, MP6, MT6, TT6, TT7 | open | script |
@@ -155,3 +155,4 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | TT10 | fixed | [study-cuts-delayed-override](study-cuts-delayed-override.md) |
 | TC8 | fixed | [clock-step-ends-revocation](clock-step-ends-revocation.md) |
 | TC14 | fixed | [boot-count-overflow](boot-count-overflow.md) |
+| TC13 | fixed | [ring-replay-delays-boot](ring-replay-delays-boot.md) |

@@ -77,6 +77,20 @@ TEST_F(Log, AReplayStartsAfterAnUnreadableSlotInTheOlderHalfOfTheRing) {
   EXPECT_TRUE(take_invariant_failure());
 }
 
+TEST_F(Log, AReplayOfAWrappedRingReadsWholeSectors) {
+  fill_new_disk(kCapacity + 100);
+  disk.read_count = 0;
+  LogCursor cursor = log->find_replay_cursor();
+  SectorBuffer buffer;
+  uint32_t record_count = 0;
+  while (log->read_required_record(cursor, &buffer)) {
+    ++record_count;
+  }
+  EXPECT_GE(record_count, kCapacity - 32);
+  EXPECT_EQ(cursor.previous_key, log->get_last_key());
+  EXPECT_LE(disk.read_count, 3 * kCapacity * kLogSlotSize / kSectorSize);
+}
+
 TEST_F(Log, P2ABootAppendsAfterUnreadableSlotsAtTheEndAndLosesNoRecord) {
   constexpr uint32_t kSectorSlotCount = kSectorSize / kLogSlotSize;
   for (uint32_t record_count = kCapacity - 20; record_count < kCapacity + 40; ++record_count) {

@@ -14,6 +14,7 @@ namespace stormmesh::test {
 class TestDisk final : public Disk {
  public:
   bool read(uint64_t offset, std::span<uint8_t> output) override {
+    ++read_count;
     if (is_unreadable(offset, output.size())) {
       return false;
     }
@@ -85,6 +86,7 @@ class TestDisk final : public Disk {
   bool is_sync_failing = false;
   bool is_full = false;
   uint32_t sync_count = 0;
+  size_t read_count = 0;
 
  private:
   bool is_unreadable(uint64_t offset, size_t size) const {

@@ -77,7 +77,8 @@ void RainPermit::revoke(PermitState cause, int64_t until_ms) {
 void RainPermit::restore_state(const EventLog& log, int64_t time_ms) {
   int64_t until_ms = kNeverMs;
   LogCursor cursor = log.find_replay_cursor();
-  while (const std::optional<Record> record = log.read_required_record(cursor)) {
+  SectorBuffer buffer;
+  while (const std::optional<Record> record = log.read_required_record(cursor, &buffer)) {
     if (record->kind == RecordKind::kPermit) {
       logged_state_ = PermitState{record->detail};
       until_ms = record->amount + kLoggedRevocationStep.count();

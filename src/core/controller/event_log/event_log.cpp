@@ -275,16 +275,29 @@ bool EventLog::write_buffer() {
   return !has_failed_;
 }
 
-bool EventLog::read_slot(uint64_t position, std::optional<LogSlot>& slot) const {
+bool EventLog::load_sector(uint64_t offset, SectorBuffer& buffer) const {
+  offset -= offset % kSectorSize;
+  if (buffer.offset != offset) {
+    buffer.offset = ring_.disk.read(offset, buffer.bytes) ? offset : UINT64_MAX;
+  }
+  return buffer.offset == offset;
+}
+
+bool EventLog::read_slot(uint64_t position, std::optional<LogSlot>& slot, SectorBuffer* buffer) const {
+  const uint64_t offset = get_slot_offset(position);
+  if (buffer != nullptr && load_sector(offset, *buffer)) {
+    slot = repair_log_slot(std::span(buffer->bytes).subspan(offset % kSectorSize).first<kLogSlotSize>());
+    return true;
+  }
   std::array<uint8_t, kLogSlotSize> bytes;
-  if (!read_with_retries(ring_.disk, get_slot_offset(position), bytes)) {
+  if (!read_with_retries(ring_.disk, offset, bytes)) {
     return false;
   }
   slot = repair_log_slot(bytes);
   return true;
 }
 
-std::optional<Record> EventLog::read_next(LogCursor& cursor) const {
+std::optional<Record> EventLog::read_next(LogCursor& cursor, SectorBuffer* buffer) const {
   // A cursor that was moved back for a refill does not hold back the writer, which may have passed it.
   uint64_t position =
       std::max(cursor.position,
@@ -294,7 +307,7 @@ std::optional<Record> EventLog::read_next(LogCursor& cursor) const {
   }
   for (; position < ring_.end_position; ++position) {
     std::optional<LogSlot> slot;
-    if (!read_slot(position, slot)) {
+    if (!read_slot(position, slot, buffer)) {
       cursor.position = position;
       return std::nullopt;
     }
@@ -324,10 +337,11 @@ LogCursor EventLog::find_cursor_after(RecordKey key) const {
     return cursor;
   }
   Record later_record{.key = get_next_key(get_last_key())};
+  SectorBuffer buffer;
   for (uint64_t position = ring_.end_position; position > ring_.end_position - ring_.capacity;) {
     std::optional<LogSlot> slot;
     // An unreadable slot may hold a record, so the cursor must not be left after it.
-    if (!read_slot(--position, slot)) {
+    if (!read_slot(--position, slot, &buffer)) {
       cursor.position = position;
     } else if (!slot || is_slot_stale(position, slot->record.key, later_record)) {
       continue;
@@ -347,16 +361,18 @@ LogCursor EventLog::find_cursor_after(RecordKey key) const {
 // Skipping only the unreadable slot could make an outdated record the last of its kind.
 LogCursor EventLog::find_replay_cursor() const {
   LogCursor cursor = find_cursor_after({});
+  SectorBuffer buffer;
   for (uint64_t position = cursor.position; position + ring_.capacity / 2 < ring_.end_position; ++position) {
-    if (std::optional<LogSlot> slot; !read_slot(position, slot)) {
+    if (std::optional<LogSlot> slot;
+        !load_sector(get_slot_offset(position), buffer) && !read_slot(position, slot)) {
       cursor.position = position + 1;
     }
   }
   return cursor;
 }
 
-std::optional<Record> EventLog::read_required_record(LogCursor& cursor) const {
-  const std::optional<Record> record = read_next(cursor);
+std::optional<Record> EventLog::read_required_record(LogCursor& cursor, SectorBuffer* buffer) const {
+  const std::optional<Record> record = read_next(cursor, buffer);
   if (!record && has_read_failed(cursor)) {
     report_failed_read(get_slot_offset(cursor.position), kLogSlotSize);
   }

@@ -10,6 +10,7 @@
 #include <optional>
 
 #include "core/controller/arena.h"
+#include "core/controller/event_log/disk_layout.h"
 #include "core/controller/event_log/key_checkpoint.h"
 #include "core/controller/platform.h"
 #include "core/protocol/record.h"
@@ -21,6 +22,12 @@ namespace stormmesh {
 struct LogCursor {
   uint64_t position = 0;   // Of the record after the point.
   RecordKey previous_key;  // Of the record before it.
+};
+
+// The sector that a scan of the ring has read last. Nothing may be committed during that scan.
+struct SectorBuffer {
+  uint64_t offset = UINT64_MAX;
+  std::array<uint8_t, kSectorSize> bytes;
 };
 
 class EventLog {
@@ -85,9 +92,9 @@ class EventLog {
   }
   // Reads the durable record after `cursor`, skipping damaged slots, and advances `cursor` past it.
   // After a failed read it returns nullopt, and leaves `cursor` at that slot for another attempt.
-  std::optional<Record> read_next(LogCursor& cursor) const;
+  std::optional<Record> read_next(LogCursor& cursor, SectorBuffer* buffer = nullptr) const;
   // The same for a boot that restores state from its log. A failed read calls report_failed_read.
-  std::optional<Record> read_required_record(LogCursor& cursor) const;
+  std::optional<Record> read_required_record(LogCursor& cursor, SectorBuffer* buffer = nullptr) const;
   // After a failed read at `cursor`: moves it to the next readable record, as if that record's predecessor
   // had been read. Returns false, and leaves `cursor`, if there is none.
   bool skip_unreadable_slots(LogCursor& cursor) const;
@@ -166,7 +173,9 @@ class EventLog {
     return ring_.offset + position % ring_.capacity * kLogSlotSize;
   }
   // False if the disk fails. `slot` is empty if the bytes hold no record.
-  bool read_slot(uint64_t position, std::optional<LogSlot>& slot) const;
+  bool read_slot(uint64_t position, std::optional<LogSlot>& slot, SectorBuffer* buffer = nullptr) const;
+  // False if the sector of `offset` cannot be read whole, although some of its slots may be.
+  bool load_sector(uint64_t offset, SectorBuffer& buffer) const;
 
   Ring& ring_;
   RecordKey last_key_;

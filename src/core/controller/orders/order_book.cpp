@@ -81,9 +81,10 @@ bool OrderBook::replay_reports(const EventLog& log) {
   const LockoutCopy stored = lockout_store_.read_copy();
   unrecalled_mask_ = (1U << actuators_.size()) - 1;
   LogCursor cursor = log.find_replay_cursor();
+  SectorBuffer buffer;
   bool is_complete = true;
   do {
-    while (const std::optional<Record> record = log.read_required_record(cursor)) {
+    while (const std::optional<Record> record = log.read_required_record(cursor, &buffer)) {
       if (record->asset < actuators_.size() && stored.is_outdated_by(*record)) {
         unrecalled_mask_ &= ~(1U << record->asset);
       }

@@ -154,7 +154,8 @@ void CommandIssuer::recall_suspended_override(uint8_t index, const Sample& sampl
   }
   int64_t now_ms = sample.time_ms;  // On the clock of the record that is being read.
   LogCursor cursor = log_.find_replay_cursor();
-  while (const std::optional<Record> record = log_.read_required_record(cursor)) {
+  SectorBuffer buffer;
+  while (const std::optional<Record> record = log_.read_required_record(cursor, &buffer)) {
     if (record->asset == index) {
       // Each boot reports the override's remaining time, which the PLC counts down whatever the clock does.
       if (record->kind == RecordKind::kOrderState &&
