@@ -187,6 +187,16 @@ TEST_F(MultiplexerTest, EachReplicaHasItsOwnSession) {
   }
 }
 
+TEST_F(MultiplexerTest, TheFirstHistorianGetsBlocksBeyondItsReplicaOnlyOnceItAsksForOne) {
+  for (const size_t index : {1, 0}) {
+    Bytes request = encode_values(ReplicaHeader{.block_index = kReplicaStride});
+    Bytes reply = encode_values(
+        WireReader(multiplexer.adapt_incoming_message(now_ms, index, request)).read<ReplicaHeader>());
+    reply.resize(kMaxReplicaMessageSize);
+    EXPECT_EQ(send_message(0, reply), index == 0);
+  }
+}
+
 TEST_F(MultiplexerTest, AnOrderThatAnotherHistorianHasJustSentTakesNoAirtime) {
   EXPECT_TRUE(receive_order(0, 1));
   EXPECT_FALSE(receive_order(1, 1));

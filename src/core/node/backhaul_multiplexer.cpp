@@ -59,7 +59,7 @@ std::span<const uint8_t> BackhaulMultiplexer::adapt_incoming_message(int64_t now
   HistorianState& historian = historians_[historian_index];
   historian.received_ms = now_ms;
   if (message[0] == kReplicaFrameTag) {
-    adapt_replica_request(historian, message);
+    adapt_replica_request(historian_index, message);
     return message;
   }
   if (message[0] == kDropNoticeTag) {
@@ -74,8 +74,10 @@ std::span<const uint8_t> BackhaulMultiplexer::adapt_incoming_message(int64_t now
   return message.first(is_accepted ? message.size() : 0);
 }
 
-void BackhaulMultiplexer::adapt_replica_request(HistorianState& historian, std::span<uint8_t> request) {
+void BackhaulMultiplexer::adapt_replica_request(size_t historian_index, std::span<uint8_t> request) {
+  HistorianState& historian = historians_[historian_index];
   auto header = WireReader(request).read<ReplicaHeader>();
+  is_long_replica_read_ |= historian_index == 0 && header.block_index >= kReplicaStride;
   const bool is_late = request.size() != sizeof header && header.session != historian.read_session;
   (is_late ? historian.late_session : historian.read_session) = header.session;
   header.session = is_late ? kLateSession : kCurrentSession;
@@ -89,7 +91,7 @@ bool BackhaulMultiplexer::adapt_replica_reply(size_t historian_index, std::span<
   header.session = header.session == kCurrentSession ? historian.read_session : historian.late_session;
   WireWriter(reply).write(header);
   return header.block_index / kReplicaStride == historian_index ||
-         (historian_index == 0 && reply.size() == kMaxReplicaMessageSize);
+         (historian_index == 0 && is_long_replica_read_ && reply.size() == kMaxReplicaMessageSize);
 }
 
 ReportingMode BackhaulMultiplexer::merge_modes(int64_t now_ms) const {

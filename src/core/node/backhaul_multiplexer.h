@@ -54,7 +54,7 @@ class BackhaulMultiplexer {
     uint8_t historian_index = 0;
   };
 
-  static void adapt_replica_request(HistorianState& historian, std::span<uint8_t> request);
+  void adapt_replica_request(size_t historian_index, std::span<uint8_t> request);
   bool adapt_replica_reply(size_t historian_index, std::span<uint8_t> reply) const;
   ReportingMode merge_modes(int64_t now_ms) const;
   void adapt_report(int64_t now_ms, const HistorianState& historian, std::span<uint8_t> report) const;
@@ -69,7 +69,8 @@ class BackhaulMultiplexer {
   size_t committer_index_ = 0;  // The historian whose commits free the spool.
   uint32_t resend_count_ = 0;   // Of the whole spool.
   std::array<uint8_t, kMaxPayloadSize> frame_{};
-  uint16_t round_hash_ = 0;  // The newest ReportingMode::historian_boot of any historian.
+  uint16_t round_hash_ = 0;            // The newest ReportingMode::historian_boot of any historian.
+  bool is_long_replica_read_ = false;  // The first historian has read beyond its own blocks.
   std::array<ForwardedDownlink, 64> downlinks_;
   size_t downlink_count_ = 0;
 };
