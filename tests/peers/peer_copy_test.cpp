@@ -1,4 +1,5 @@
 // Two historians with one gateway that sends chosen records to the first.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <deque>
@@ -66,8 +67,8 @@ class PeerCopyTest : public testing::TestWithParam<std::string> {
     }
   }
 
-  void deliver_datagrams() {
-    for (; !datagrams.empty(); datagrams.pop_front()) {
+  void deliver_datagrams(size_t max_count = SIZE_MAX) {
+    for (; !datagrams.empty() && max_count-- > 0; datagrams.pop_front()) {
       const auto& [index, bytes] = datagrams.front();
       if (std::optional<Historian>& historian = historians[index]; historian && !random.draw_bool(loss)) {
         historian->handle_peer_message(now_ms, 1 - index, bytes);
@@ -86,6 +87,26 @@ class PeerCopyTest : public testing::TestWithParam<std::string> {
       deliver_datagrams();
     }
     now_ms -= 4000;
+  }
+
+  // As a deployment on a link with a round trip of 300 ms, which reorders some datagrams.
+  void run_distant_historians(int64_t duration_s) {
+    constexpr int64_t kDelayMs = 150;
+    for (const int64_t end_ms = now_ms + 1000 * duration_s; now_ms < end_ms;) {
+      now_ms += kDelayMs;
+      for (size_t index = 1; index < datagrams.size(); index += 5) {
+        std::swap(datagrams[index], datagrams[random.draw_index(index)]);
+      }
+      deliver_datagrams(datagrams.size());
+      for (std::optional<Historian>& historian : historians) {
+        if (now_ms % 1000 < kDelayMs || historian.value().has_full_batch()) {
+          historian.value().commit(now_ms);
+        }
+        if (now_ms % kSamplePeriod.count() < kDelayMs) {
+          historian.value().handle_tick(now_ms);
+        }
+      }
+    }
   }
 
   // At the first historian, up to the present. A retired site is not awaited, so only these levels keep the
@@ -188,6 +209,53 @@ TEST_P(PeerCopyTest, OneCommitTakesABoundedPartOfALongHistory) {
   EXPECT_LT(historians[1].value().get_last_key(0).sequence, 150'000);
   run_ticks(4);
   EXPECT_EQ(historians[1].value().get_last_key(0).sequence, 200'000);
+}
+
+TEST_P(PeerCopyTest, OneLongLogCrossesADistantLossyLinkInSecondsAndInOrder) {
+  RecordKey last_key;
+  for (const uint32_t record_count : {40'000, 300, 1024, 1, 1025, 60'000}) {
+    send_epoch(last_key.epoch + 1, record_count, last_key);
+    last_key = {last_key.epoch + 1, record_count};
+  }
+  run_ticks(1);
+  datagrams.clear();
+  loss = 0.1;
+  start_historian(1);
+  for (int second = 0; second < 30 && historians[1].value().get_last_key(0) < last_key; ++second) {
+    run_distant_historians(1);
+    ASSERT_EQ(query_store(1, "SELECT count(*) FROM held_records"), 0);
+  }
+  EXPECT_TRUE(read_log(1) == read_log(0));
+}
+
+TEST_P(PeerCopyTest, ARestartDuringTheCopyOfLevelsLeavesNoHole) {
+  start_with_levels(0);
+  // Sparse readings, and then whole cities at one time each, far apart.
+  constexpr int64_t kLevelCount = 30'000;
+  {
+    Database database(locations[0], StoreAccess::kReadWrite);
+    Transaction transaction(database);
+    LevelTable table(database);
+    for (int64_t index = 0; index < kLevelCount; ++index) {
+      const bool is_sparse = index < kLevelCount / 2;
+      table.insert_row({static_cast<SiteIndex>(is_sparse ? 1 : index % 1500),
+                        (is_sparse ? index : index / 1500 * 1500) * 5000, index});
+    }
+    transaction.commit();
+  }
+  now_ms = kLevelCount * 5000;
+  loss = 0.1;
+  start_historian(0);
+  start_historian(1);
+  const auto count_levels = [&] { return query_store(1, "SELECT count(*) FROM level_rows"); };
+  for (const int64_t expected_count : {kLevelCount / 3, kLevelCount}) {
+    for (int second = 0; second < 45 && count_levels() < expected_count; ++second) {
+      run_distant_historians(1);
+    }
+    ASSERT_GE(count_levels(), expected_count);
+    EXPECT_GT(query_store(1, "SELECT peer_levels_ms FROM heartbeat"), 0);
+    start_historian(1);
+  }
 }
 
 // A retired site sends nothing, so only the peer shows that its log has more.

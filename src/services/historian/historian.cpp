@@ -552,6 +552,10 @@ bool Historian::is_commit_urgent() const {
   return implementation_->has_open_orders && implementation_->has_urgent_items;
 }
 
+bool Historian::has_full_batch() const {
+  return implementation_->peers.has_full_batch() || implementation_->replicator.has_full_batch();
+}
+
 void Historian::handle_tick(int64_t now_ms) {
   Implementation& state = *implementation_;
   state.commit_announced_epochs();

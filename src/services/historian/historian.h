@@ -95,6 +95,8 @@ class Historian {
   bool is_commit_awaited(int64_t now_ms) const;
   // Whether what has arrived may confirm an order for which an operator waits.
   bool is_commit_urgent() const;
+  // Whether a copy from a peer or a replica has brought all that one commit takes, and waits for it.
+  bool has_full_batch() const;
 
   // Sends pending orders and requests for missing records. Call it about every 5 simulated seconds.
   void handle_tick(int64_t now_ms);

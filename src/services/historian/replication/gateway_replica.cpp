@@ -12,8 +12,7 @@ namespace {
 // A replica ends at this many blocks in a row that are not intact. Writes in flight may leave a longer hole,
 // but nothing behind one has been acknowledged, and the next session writes over it.
 constexpr size_t kMaxHoleBlockCount = 64;
-// Bounds the memory, and the work of one commit: the blocks that have been read and not taken, and those that
-// have been appended and not confirmed.
+// Bounds the blocks that have been read and not taken, and those that have been appended and not confirmed.
 constexpr size_t kMaxBufferedBlockCount = 2048;
 // The appended blocks last the link this long, which is two commits.
 constexpr int64_t kWriteBufferMs = 2000;
@@ -123,8 +122,7 @@ void GatewayReplica::request_next_block() {
   // To fill the window, the reads run ahead of the last intact block, by no more than the replica has shown.
   const size_t read_ahead_end = std::min<size_t>(
       checksums_.size() + 2 * std::min(checksums_.size(), window_.get_size()), options_.replica_block_count);
-  if (is_reading_ && next_read_index_ < std::max(get_read_end(), read_ahead_end) &&
-      read_blocks_.size() < kMaxBufferedBlockCount) {
+  if (is_reading_ && next_read_index_ < std::max(get_read_end(), read_ahead_end) && !has_full_batch()) {
     add_request(next_read_index_++, Purpose::kRead);
   }
   for (; unverified_count_ > 0 && !is_probing() && !window_.has_unsent_request(); --unverified_count_) {
@@ -133,6 +131,8 @@ void GatewayReplica::request_next_block() {
     }
   }
 }
+
+bool GatewayReplica::has_full_batch() const { return read_blocks_.size() >= kMaxBufferedBlockCount; }
 
 bool GatewayReplica::is_synced() const {
   return !is_reading() && !is_probing() && !has_request(Purpose::kWrite);
@@ -236,6 +236,15 @@ void GatewayReplica::handle_read_block(uint32_t index, std::span<const uint8_t> 
       remove_request(requests_.begin()->first);
     }
   }
+}
+
+std::optional<ReplicaBlock> GatewayReplica::take_read_block() {
+  if (read_blocks_.empty()) {
+    return std::nullopt;
+  }
+  const ReplicaBlock block = read_blocks_.front();
+  read_blocks_.pop_front();
+  return block;
 }
 
 void GatewayReplica::reuse_blocks(uint32_t first_index, uint32_t end_index) {

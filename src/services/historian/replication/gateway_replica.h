@@ -10,6 +10,7 @@
 
 #include <array>
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <map>
 #include <optional>
@@ -49,6 +50,8 @@ class GatewayReplica {
   bool is_verified() const {
     return !is_reading() && unverified_count_ == 0 && !has_request(Purpose::kVerification) && !is_probing();
   }
+  // Whether the reads wait for take_read_block.
+  bool has_full_batch() const;
   bool is_empty() const { return checksums_.empty(); }
   // For how long the oldest open request has gone unanswered.
   int64_t get_silence_ms(int64_t now_ms) const;
@@ -57,8 +60,8 @@ class GatewayReplica {
 
   // Sends the requests for which the reply has made space in the window.
   void handle_reply(int64_t now_ms, std::span<const uint8_t> reply);
-  // The authentic blocks that have been read since the last call.
-  std::vector<ReplicaBlock> take_read_blocks() { return std::exchange(read_blocks_, {}); }
+  // The authentic blocks, in the order in which they were read.
+  std::optional<ReplicaBlock> take_read_block();
 
   // Of the block that is appended next.
   uint32_t get_write_index() const { return write_index_; }
@@ -128,7 +131,7 @@ class GatewayReplica {
   RequestWindow window_;          // Its ids are the blocks' indices.
   bool has_held_writes_ = false;  // They are not in `window_` until the probes have been answered.
   std::map<uint32_t, Block> unreached_blocks_;  // Read ahead, from get_read_end() on.
-  std::vector<ReplicaBlock> read_blocks_;
+  std::deque<ReplicaBlock> read_blocks_;
 };
 
 }  // namespace stormmesh

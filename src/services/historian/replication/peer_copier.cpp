@@ -13,16 +13,16 @@ namespace {
 
 // A minute. It counts ticks and not time, so that a historian's own pause makes no peer silent.
 constexpr int kSilentTickCount = 12;
-constexpr int64_t kRequestTimeoutMs = kSamplePeriod.count();
-// Their answers take a fifth of a default socket buffer, which the gateways share.
-constexpr size_t kMaxOpenRequestCount = 16;
-// These bound the work that one commit takes on: about 50,000 records and 20,000 rows.
-constexpr size_t kMaxRecordRequestCount = 512;
+// An older summary would date the peer's round too loosely, so its request gets a new id.
+constexpr int64_t kSummaryTimeoutMs = kSamplePeriod.count();
+// These bound the work that one commit takes on, for which an order may wait: about 50,000 records and 20,000
+// rows.
+constexpr size_t kMaxAddedAnswerCount = 512;
 constexpr size_t kMaxRowRequestCount = 384;
-// A peer has one open row request, so each loss stops its copy until the next commit repeats the request.
-// After a repeat, this many requests are sent twice, which makes the next stop rarer.
-constexpr int64_t kRowRepeatDelayMs = 500;
-constexpr int kDuplicatedRequestCount = 256;
+// 18 MB of records, which wait for earlier ones or for a commit.
+constexpr size_t kMaxBufferedAnswerCount = 16'384;
+// Orders wait for records, so rows get one request in this many while both are due.
+constexpr size_t kRowTurnPeriod = 4;
 constexpr int64_t kMaxRowPassMs = 60'000;
 // Two clocks within 1,000 ppm each diverge by one part in this many.
 constexpr int64_t kDriftDivisor = 500;
@@ -50,31 +50,56 @@ void PeerCopier::send_message(const Peer& peer, const PeerMessage& message) cons
 void PeerCopier::handle_tick(int64_t now_ms) {
   for (Peer& peer : peers_) {
     peer.unanswered_tick_count = std::min(peer.unanswered_tick_count, kSilentTickCount) + 1;
-    if (!peer.is_comparing || now_ms >= peer.request_ms + kRequestTimeoutMs) {
+    if (!peer.is_comparing || now_ms >= peer.request_ms + kSummaryTimeoutMs) {
       request_summary(now_ms, peer, peer.is_comparing ? peer.summary_request.first_site : 0);
     }
-    const bool needs_row_request = options_.has_readers && now_ms >= peer.row_request_ms + kRequestTimeoutMs;
-    peer.is_row_request_due |= needs_row_request;
-    if (needs_row_request || now_ms >= peer.row_pass_ms + kMaxRowPassMs) {
-      peer.row_pass_ms = now_ms;
-      rows_.restart_pass(peer.index);
+    if (peer.boot_id && (!rows_.has_open_pass(peer.index) || now_ms >= peer.row_pass_ms + kMaxRowPassMs)) {
+      restart_row_pass(now_ms, peer);
     }
-  }
-  std::erase_if(copies_,
-                [](const auto& entry) { return entry.second.is_open() && entry.second.peer->is_silent(); });
-  for (auto& [site, copy] : copies_) {
-    if (copy.state == Copy::State::kRequested && now_ms >= copy.request_ms + kRequestTimeoutMs) {
-      copy.state = Copy::State::kDue;
+    while (peer.is_silent() && !peer.copying_sites.empty()) {
+      cancel_copy(peer.copying_sites.front());
     }
+    peer.window.handle_timeouts(now_ms);
+    send_due_requests(now_ms, peer);
   }
-  send_due_requests(now_ms);
+}
+
+void PeerCopier::restart_row_pass(int64_t now_ms, Peer& peer) {
+  if (options_.has_readers) {
+    peer.row_pass_ms = now_ms;
+    rows_.restart_pass(now_ms, peer.index, hooks_.get_archive().get_database());
+  }
 }
 
 void PeerCopier::request_summary(int64_t now_ms, Peer& peer, uint32_t first_site) {
+  remove_requests(peer,
+                  [](const PeerMessage& request) { return std::holds_alternative<SummaryRequest>(request); });
   peer.summary_request = {make_request_id(), first_site};
   peer.is_comparing = true;
   peer.request_ms = now_ms;
+  peer.requests.emplace(request_count_, peer.summary_request);
+  peer.window.add_sent_request(now_ms, request_count_);
   send_message(peer, peer.summary_request);
+}
+
+void PeerCopier::remove_requests(Peer& peer, const std::function<bool(const PeerMessage&)>& is_removed) {
+  std::erase_if(peer.requests, [&](const auto& entry) {
+    if (!is_removed(entry.second)) {
+      return false;
+    }
+    peer.window.remove_request(entry.first);
+    return true;
+  });
+}
+
+template <typename Request>
+std::optional<Request> PeerCopier::take_answered_request(int64_t now_ms, Peer* peer, PeerRequestId id) {
+  if (peer == nullptr || id.boot_id != options_.boot_id || !peer->requests.contains(id.serial) ||
+      !std::holds_alternative<Request>(peer->requests.at(id.serial))) {
+    return std::nullopt;
+  }
+  peer->window.handle_answer(now_ms, id.serial);
+  return std::get<Request>(std::move(peer->requests.extract(id.serial).mapped()));
 }
 
 void PeerCopier::handle_request(int64_t now_ms, size_t historian_index, const SummaryRequest& request) {
@@ -87,12 +112,16 @@ void PeerCopier::handle_request(int64_t now_ms, size_t historian_index, const Su
 
 void PeerCopier::handle_answer(int64_t now_ms, size_t historian_index, const SummaryAnswer& answer) {
   Peer* peer = find_peer(historian_index);
-  if (peer == nullptr || answer.id != peer->summary_request.id || !std::exchange(peer->is_comparing, false)) {
+  if (!take_answered_request<SummaryRequest>(now_ms, peer, answer.id)) {
     return;
   }
+  peer->is_comparing = false;
   peer->unanswered_tick_count = 0;
   if (std::exchange(peer->boot_id, answer.boot_id) != answer.boot_id) {
+    remove_requests(*peer,
+                    [](const PeerMessage& request) { return std::holds_alternative<RowRequest>(request); });
     rows_.restart_peer(peer->index, answer.restore_id, hooks_.get_archive().get_database());
+    restart_row_pass(now_ms, *peer);
     peer->has_current_rows = false;
     peer->was_catching_up = answer.is_catching_up;
   }
@@ -113,95 +142,146 @@ void PeerCopier::handle_answer(int64_t now_ms, size_t historian_index, const Sum
       entry.copied = entry.latest;
     } else if (!std::exchange(entry.is_queued, true)) {
       // All orders wait for the gateways' logs.
-      queue_.emplace(catalogue_[site].is_gateway ? queue_.begin() : queue_.end(), peer, site);
+      std::deque<SiteIndex>& queue = peer->queued_sites;
+      queue.insert(catalogue_[site].is_gateway ? queue.begin() : queue.end(), site);
     }
   }
   if (site < peer->sites.size()) {
     request_summary(now_ms, *peer, site);
   }
-  send_due_requests(now_ms);
+  send_due_requests(now_ms, *peer);
 }
 
 void PeerCopier::handle_answer(int64_t now_ms, size_t historian_index, const RecordAnswer& answer) {
-  const auto entry = copies_.find(answer.site);
-  if (entry == copies_.end() || entry->second.state != Copy::State::kRequested ||
-      entry->second.request_id != answer.id || entry->second.peer->index != historian_index) {
+  Peer* peer = find_peer(historian_index);
+  const std::optional request = take_answered_request<RecordRequest>(now_ms, peer, answer.id);
+  if (!request) {
     return;
   }
-  WireReader block(answer.items);
-  for (auto item = read_block_item(block); !item.empty() && item.size() <= kMaxItemSize;
-       item = read_block_item(block)) {
-    hooks_.add_item(now_ms, item);
-  }
-  Copy& copy = entry->second;
-  copy.state = answer.last_key == kMaxRecordKey ? Copy::State::kReceived : Copy::State::kDue;
-  copy.last_key = std::max(copy.last_key, answer.last_key);
+  Copy& copy = copies_.at(request->site);
   // A peer that has booted since the comparison may have lost what that showed.
   if (answer.boot_id != copy.comparison.boot_id) {
-    copies_.erase(entry);
+    cancel_copy(request->site);
+  } else {
+    buffered_answer_count_ -= copy.records.get_buffered_count();
+    copy.records.handle_answer(*request, answer, peer->window.get_size() / 2);
+    buffered_answer_count_ += copy.records.get_buffered_count();
+    add_received_items(now_ms, request->site);
   }
-  send_due_requests(now_ms);
+  send_due_requests(now_ms, *peer);
 }
 
 void PeerCopier::handle_answer(int64_t now_ms, size_t historian_index, const RowAnswer& answer) {
-  if (Peer* peer = find_peer(historian_index); peer != nullptr && answer.id == peer->row_request.id) {
-    peer->is_row_request_due = rows_.handle_answer(peer->index, std::exchange(peer->row_request, {}), answer);
-    peer->has_sent_rows |= !peer->is_row_request_due;
-    peer->has_current_rows |= !peer->is_row_request_due;
-    peer->row_request_ms = INT64_MIN;
-    send_due_requests(now_ms);
+  Peer* peer = find_peer(historian_index);
+  if (const std::optional request = take_answered_request<RowRequest>(now_ms, peer, answer.id)) {
+    rows_.handle_answer(peer->index, *request, answer);
+    peer->has_sent_rows |= !rows_.has_open_pass(peer->index);
+    peer->has_current_rows |= !rows_.has_open_pass(peer->index);
+    send_due_requests(now_ms, *peer);
   }
 }
 
-void PeerCopier::send_due_requests(int64_t now_ms) {
-  auto open_count = static_cast<size_t>(
-      std::ranges::count_if(copies_, [](const auto& entry) { return entry.second.is_open(); }));
+// The next comparison queues the site again.
+void PeerCopier::cancel_copy(SiteIndex site) {
+  const auto entry = copies_.extract(site);
+  Peer& peer = *entry.mapped().peer;
+  buffered_answer_count_ -= entry.mapped().records.get_buffered_count();
+  peer.copying_sites.remove(site);
+  remove_requests(peer, [&](const PeerMessage& request) {
+    return std::holds_alternative<RecordRequest>(request) && std::get<RecordRequest>(request).site == site;
+  });
+}
+
+void PeerCopier::add_received_items(int64_t now_ms, SiteIndex site) {
+  Copy& copy = copies_.at(site);
+  while (added_answer_count_ < kMaxAddedAnswerCount) {
+    const std::optional<std::vector<uint8_t>> items = copy.records.take_items();
+    if (!items) {
+      break;
+    }
+    ++added_answer_count_;
+    --buffered_answer_count_;
+    WireReader block(*items);
+    for (auto item = read_block_item(block); !item.empty() && item.size() <= kMaxItemSize;
+         item = read_block_item(block)) {
+      hooks_.add_item(now_ms, item);
+    }
+  }
+  if (copy.records.is_finished()) {
+    copy.state = Copy::State::kReceived;
+    copy.peer->copying_sites.remove(site);
+  }
+}
+
+// The copies that began first come first, so that the gateways' logs end soonest.
+std::optional<PeerMessage> PeerCopier::make_record_request(Peer& peer) {
+  const bool is_buffer_full = buffered_answer_count_ >= kMaxBufferedAnswerCount;
+  const auto make_request = [&](SiteIndex site) -> std::optional<PeerMessage> {
+    RecordCopy& records = copies_.at(site).records;
+    std::vector<KeyRange> ranges =
+        records.has_due_request()
+            ? records.take_due_ranges(hooks_.get_archive().get_stored_keys(site), is_buffer_full)
+            : std::vector<KeyRange>();
+    if (ranges.empty()) {
+      return std::nullopt;
+    }
+    return RecordRequest{make_request_id(), site, std::move(ranges)};
+  };
+  for (const SiteIndex site : peer.copying_sites) {
+    if (std::optional<PeerMessage> request = make_request(site)) {
+      return request;
+    }
+  }
   // A site that another copy holds is queued again by the next comparison.
-  for (; !queue_.empty() && open_count < kMaxOpenRequestCount; queue_.pop_front()) {
-    const auto [peer, site] = queue_.front();
-    peer->sites[site].is_queued = false;
-    if (!peer->is_silent() &&
-        copies_.try_emplace(site, Copy{peer, peer->sites[site].latest.value()}).second) {
-      ++open_count;
+  while (!peer.queued_sites.empty() && !is_buffer_full) {
+    const SiteIndex site = peer.queued_sites.front();
+    peer.queued_sites.pop_front();
+    peer.sites[site].is_queued = false;
+    if (!peer.is_silent() && copies_.try_emplace(site, Copy{&peer, peer.sites[site].latest.value()}).second) {
+      peer.copying_sites.push_back(site);
+      return make_request(site);
     }
   }
-  for (auto& [site, copy] : copies_) {
-    if (copy.state == Copy::State::kDue && record_request_count_ < kMaxRecordRequestCount) {
-      ++record_request_count_;
-      copy.state = Copy::State::kRequested;
-      copy.request_id = make_request_id();
-      copy.request_ms = now_ms;
-      send_message(*copy.peer, RecordRequest{copy.request_id, site,
-                                             list_missing_ranges(hooks_.get_archive().get_stored_keys(site),
-                                                                 copy.last_key)});
-    }
+  return std::nullopt;
+}
+
+std::optional<PeerMessage> PeerCopier::make_row_request(int64_t now_ms, const Peer& peer) {
+  std::optional<RowRequest> request =
+      row_request_count_ < kMaxRowRequestCount ? rows_.take_due_request(now_ms, peer.index) : std::nullopt;
+  if (!request) {
+    return std::nullopt;
   }
-  for (Peer& peer : peers_) {
-    if (peer.is_row_request_due && peer.boot_id && row_request_count_ < kMaxRowRequestCount) {
-      ++row_request_count_;
-      peer.is_row_request_due = false;
-      peer.row_request = rows_.make_request(now_ms, peer.index, hooks_.get_archive().get_database());
-      peer.row_request.id = make_request_id();
-      peer.row_request_ms = now_ms;
-      send_message(peer, peer.row_request);
-      if (peer.duplicated_request_count > 0) {
-        --peer.duplicated_request_count;
-        ++row_request_count_;
-        send_message(peer, peer.row_request);
+  ++row_request_count_;
+  request->id = make_request_id();
+  return *std::move(request);
+}
+
+// A repeat keeps its id, so a late answer to any transmission counts.
+void PeerCopier::send_due_requests(int64_t now_ms, Peer& peer) {
+  while (true) {
+    if (!peer.window.has_unsent_request()) {
+      const bool is_row_turn = peer.request_count % kRowTurnPeriod == 0;
+      std::optional<PeerMessage> request =
+          is_row_turn ? make_row_request(now_ms, peer) : make_record_request(peer);
+      if (!request) {
+        request = is_row_turn ? make_record_request(peer) : make_row_request(now_ms, peer);
+      }
+      if (request) {
+        ++peer.request_count;
+        peer.requests.emplace(request_count_, *std::move(request));
+        peer.window.add_request(request_count_);
       }
     }
+    const std::optional<uint32_t> serial = peer.window.take_due_request(now_ms);
+    if (!serial) {
+      return;
+    }
+    send_message(peer, peer.requests.at(*serial));
   }
 }
 
-// A repeat keeps its id, so a late answer to any copy counts.
-void PeerCopier::repeat_row_requests(int64_t now_ms) {
-  for (Peer& peer : peers_) {
-    if (peer.row_request_ms != INT64_MIN && now_ms >= peer.row_request_ms + kRowRepeatDelayMs &&
-        !peer.is_silent()) {
-      peer.duplicated_request_count = kDuplicatedRequestCount;
-      send_message(peer, peer.row_request);
-    }
-  }
+bool PeerCopier::has_full_batch() const {
+  return added_answer_count_ >= kMaxAddedAnswerCount || row_request_count_ >= kMaxRowRequestCount;
 }
 
 void PeerCopier::begin_commit() {
@@ -215,13 +295,18 @@ void PeerCopier::begin_commit() {
     rows_.store_rows(hooks_.get_archive().get_database(), peers_.size());
     hooks_.get_archive().get_frozen_volumes().expect_new_rows();
   }
-  record_request_count_ = row_request_count_ = 0;
+  added_answer_count_ = row_request_count_ = 0;
 }
 
 void PeerCopier::finish_commit(int64_t now_ms) {
   std::erase_if(copies_, [](const auto& entry) { return entry.second.state == Copy::State::kCommitting; });
-  repeat_row_requests(now_ms);
-  send_due_requests(now_ms);
+  for (Peer& peer : peers_) {
+    for (const SiteIndex site : std::list(peer.copying_sites)) {
+      add_received_items(now_ms, site);
+    }
+    peer.window.handle_timeouts(now_ms);
+    send_due_requests(now_ms, peer);
+  }
 }
 
 // No order waits for a peer that falls silent: the replicas and the sites then supply what they can.

@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <list>
 #include <map>
 #include <optional>
 #include <span>
@@ -18,6 +19,8 @@
 #include "services/historian/ingest/status_collector.h"
 #include "services/historian/replication/peer_messages.h"
 #include "services/historian/replication/peer_rows.h"
+#include "services/historian/replication/record_copy.h"
+#include "services/historian/replication/request_window.h"
 
 namespace stormmesh {
 
@@ -33,7 +36,7 @@ class PeerCopier {
 
   PeerCopier(const Catalogue& catalogue, const HistorianOptions& options, Hooks hooks);
 
-  // Starts a comparison with each peer, and repeats the requests that have no answer.
+  // Starts a comparison with each peer, and a pass over its rows.
   void handle_tick(int64_t now_ms);
   // A peer that has booted is asked for its round at once, before the sites answer that round.
   void handle_request(int64_t now_ms, size_t historian_index, const SummaryRequest& request);
@@ -53,6 +56,8 @@ class PeerCopier {
   // Whether a peer is about to supply records of `site`, which the radio then need not carry.
   bool is_peer_ahead(SiteIndex site, RecordKey last_key) const;
   bool has_work() const { return !copies_.empty() || rows_.has_rows(); }
+  // Whether it has all that one commit takes, and waits for that commit.
+  bool has_full_batch() const;
   bool has_silent_peer() const;
   // Whether a peer with a lower index answers.
   bool has_preceding_peer() const;
@@ -81,11 +86,13 @@ class PeerCopier {
     SummaryRequest summary_request;  // The last one.
     bool is_comparing = false;
     int64_t request_ms = 0;
-    RowRequest row_request;  // The last one.
-    bool is_row_request_due = false;
-    int64_t row_request_ms = INT64_MIN;  // INT64_MIN unless it awaits its answer.
+    RequestWindow window;
+    std::map<uint32_t, PeerMessage>
+        requests;                        // The open ones, by the serials that are their ids in `window`.
+    size_t request_count = 0;            // Of records and rows, which take turns.
+    std::deque<SiteIndex> queued_sites;  // They differ, and await their turn.
+    std::list<SiteIndex> copying_sites;  // In the order in which their open copies began.
     int64_t row_pass_ms = 0;             // When the pass over the tables last returned to the first.
-    int duplicated_request_count = 0;    // This many further row requests are sent twice.
     bool has_sent_rows = false;          // A pass over its tables has ended since this boot.
     bool has_current_rows = false;       // One has ended since the peer's boot too.
     bool was_catching_up = true;         // At the first answer of its boot.
@@ -96,34 +103,38 @@ class PeerCopier {
 
   // Of one site, from one peer at a time.
   struct Copy {
-    enum class State : uint8_t { kDue, kRequested, kReceived, kCommitting };
+    enum class State : uint8_t { kOpen, kReceived, kCommitting };
 
     Peer* peer = nullptr;
     Comparison comparison;
-    RecordKey last_key;  // Everything up to it has been received.
-    PeerRequestId request_id;
-    int64_t request_ms = 0;
-    State state = State::kDue;
-
-    bool is_open() const { return state <= State::kRequested; }
+    RecordCopy records{unpack_key(comparison.summary.last_key)};
+    State state = State::kOpen;
   };
 
   Peer* find_peer(size_t historian_index);
   PeerRequestId make_request_id() { return {options_.boot_id, ++request_count_}; }
   void send_message(const Peer& peer, const PeerMessage& message) const;
   void request_summary(int64_t now_ms, Peer& peer, uint32_t first_site);
-  void send_due_requests(int64_t now_ms);
-  void repeat_row_requests(int64_t now_ms);
+  // Closes the request, if it is open and of that type.
+  template <typename Request>
+  std::optional<Request> take_answered_request(int64_t now_ms, Peer* peer, PeerRequestId id);
+  static void remove_requests(Peer& peer, const std::function<bool(const PeerMessage&)>& is_removed);
+  void restart_row_pass(int64_t now_ms, Peer& peer);
+  void cancel_copy(SiteIndex site);
+  void add_received_items(int64_t now_ms, SiteIndex site);
+  std::optional<PeerMessage> make_record_request(Peer& peer);
+  std::optional<PeerMessage> make_row_request(int64_t now_ms, const Peer& peer);
+  void send_due_requests(int64_t now_ms, Peer& peer);
 
   const Catalogue& catalogue_;
   const HistorianOptions& options_;
   Hooks hooks_;
   std::vector<Peer> peers_;
-  std::deque<std::pair<Peer*, SiteIndex>> queue_;  // The sites that differ and await their turn.
   std::map<SiteIndex, Copy> copies_;
   PeerRowCopier rows_;
   uint32_t request_count_ = 0;
-  size_t record_request_count_ = 0;  // Since the last commit, as is `row_request_count_`.
+  size_t buffered_answer_count_ = 0;  // In `copies_`.
+  size_t added_answer_count_ = 0;     // Of records since the last commit, as is `row_request_count_`.
   size_t row_request_count_ = 0;
 };
 

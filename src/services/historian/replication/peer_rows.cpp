@@ -52,6 +52,12 @@ constexpr size_t kActionContentCount = 7;
 // A status has reached every historian that it will reach by then, in the slow mode too.
 constexpr int64_t kLevelDelayMs = 1'800'000;
 constexpr int kMaxRowCount = 80;
+// A range is split while it needs more answers than this, since its last is not full.
+constexpr int64_t kMaxRangeAnswerCount = 16;
+// The levels of a whole city may share one time, and a shorter range would probably be empty.
+constexpr int64_t kMinLevelRangeMs = 4000;
+// So that the arithmetic on a peer's key cannot overflow.
+constexpr int64_t kMaxSplitValue = INT64_MAX / 32;
 
 enum class ValueType : uint8_t { kNull, kInteger, kNegativeInteger, kText, kReal };
 
@@ -116,6 +122,34 @@ void run_statement(Cursor& statement, std::span<const SqlValue> values) {
 
 std::string format_parameters(size_t count) {
   return fmt::to_string(fmt::join(std::vector<std::string_view>(count, "?"), ", "));
+}
+
+// For a range that ends at `end_key`: a key after `answer`, in the first of two columns that has space for
+// one. The lowest ranges are requested first, so the stored cursor stays near the open requests.
+std::optional<std::vector<int64_t>> find_split_key(const RowRequest& request, const RowAnswer& answer,
+                                                   const std::vector<int64_t>& end_key) {
+  const TableKind kind = list_copied_tables()[request.table_index].layout->kind;
+  if (kind < TableKind::kUnverifiedRows || answer.rows.size() < kMaxPeerContentSize / 2) {
+    return std::nullopt;
+  }
+  const std::vector<int64_t>& last_key = answer.last_key;
+  for (size_t column = 0; column < 2 && last_key[column] <= kMaxSplitValue; ++column) {
+    const int64_t step = last_key[column] - request.last_key[column];
+    const int64_t min_size = std::max(kMaxRangeAnswerCount * step,
+                                      column == 0 && kind == TableKind::kLevels ? kMinLevelRangeMs : 1);
+    const int64_t end_value = column == 0 ? std::min(end_key[0], request.end_value)
+                                          : (end_key[0] == last_key[0] ? end_key[1] : INT64_MAX);
+    if (end_value == INT64_MAX || end_value - last_key[column] > min_size) {
+      std::vector<int64_t> key = last_key;
+      key[column] += end_value == INT64_MAX ? min_size : (end_value - last_key[column]) / 2;
+      std::ranges::fill(std::span(key).subspan(column + 1), -1);
+      return key;
+    }
+    if (step > 0) {
+      break;
+    }
+  }
+  return std::nullopt;
 }
 
 // Gives the action the next id.
@@ -196,56 +230,88 @@ void PeerRowCopier::restart_peer(size_t peer_index, int64_t restore_id, Database
   }
 }
 
-RowRequest PeerRowCopier::make_request(int64_t now_ms, size_t peer_index, Database& database) {
+void PeerRowCopier::restart_pass(int64_t now_ms, size_t peer_index, Database& database) {
   const std::vector<CopiedTable>& tables = list_copied_tables();
-  Position& cursor = cursors_[peer_index];
-  if (cursor.last_keys.empty()) {
+  Position& position = cursors_[peer_index];
+  if (position.tables.empty()) {
     for (const CopiedTable& table : tables) {
-      cursor.last_keys.emplace_back(table.key_columns.size(), -1);
+      std::vector<int64_t>& last_key = position.tables.emplace_back()[{INT64_MAX}].last_key;
+      last_key.assign(table.key_columns.size(), -1);
       if (table.layout->kind == TableKind::kLevels) {
-        cursor.last_keys.back()[0] = table.is_recent
-                                         ? now_ms - kLevelDelayMs
-                                         : query_integer(database, "SELECT peer_levels_ms FROM heartbeat");
+        last_key[0] = table.is_recent ? now_ms - kLevelDelayMs
+                                      : query_integer(database, "SELECT peer_levels_ms FROM heartbeat");
       }
     }
   }
-  // New rows of these tables may have any key.
-  if (cursor.table_index == 0 && now_ms >= cursor.next_rescan_ms) {
-    cursor.next_rescan_ms = now_ms + kLevelDelayMs;
-    for (size_t index = 0; index < tables.size(); ++index) {
-      if (tables[index].layout->kind == TableKind::kHistory) {
-        std::ranges::fill(cursor.last_keys[index], -1);
-      }
+  position.table_index = 0;
+  const bool is_rescan_due = now_ms >= position.next_rescan_ms;
+  position.next_rescan_ms = is_rescan_due ? now_ms + kLevelDelayMs : position.next_rescan_ms;
+  for (size_t index = 0; index < tables.size(); ++index) {
+    KeyCursor& cursor = position.tables[index].rbegin()->second;
+    cursor.is_at_end = false;
+    // New rows of these tables may have any key.
+    if (is_rescan_due && tables[index].layout->kind == TableKind::kHistory) {
+      std::ranges::fill(cursor.last_key, -1);
     }
   }
-  const CopiedTable& table = tables[cursor.table_index];
-  const int64_t level_end_ms = table.is_recent ? now_ms : now_ms - kLevelDelayMs;
-  return {.table_index = cursor.table_index,
-          .last_key = cursor.last_keys[cursor.table_index],
-          .end_value = table.layout->kind == TableKind::kLevels ? level_end_ms : INT64_MAX,
-          .table_name = table.layout->name};
 }
 
-void PeerRowCopier::restart_pass(size_t peer_index) {
-  if (const auto entry = cursors_.find(peer_index); entry != cursors_.end()) {
-    entry->second.table_index = 0;
-  }
-}
-
-bool PeerRowCopier::handle_answer(size_t peer_index, const RowRequest& request, const RowAnswer& answer) {
+bool PeerRowCopier::has_open_pass(size_t peer_index) const {
   const auto entry = cursors_.find(peer_index);
-  if (entry == cursors_.end()) {
-    return true;
+  return entry != cursors_.end() && entry->second.table_index < entry->second.tables.size();
+}
+
+std::optional<RowRequest> PeerRowCopier::take_due_request(int64_t now_ms, size_t peer_index) {
+  if (!has_open_pass(peer_index)) {
+    return std::nullopt;
   }
-  Position& cursor = entry->second;
-  const bool has_rows = answer.last_key.size() == request.last_key.size();
+  Position& position = cursors_.at(peer_index);
+  const CopiedTable& table = list_copied_tables()[position.table_index];
+  const int64_t level_end_ms = table.is_recent ? now_ms : now_ms - kLevelDelayMs;
+  for (auto& [end_key, cursor] : position.tables[position.table_index]) {
+    if (!cursor.is_at_end && !std::exchange(cursor.is_requested, true)) {
+      // A request can bound only the first column, so its answer may run into the next range.
+      const int64_t end_value = end_key[0] != INT64_MAX ? end_key[0] + (end_key[1] < 0 ? 0 : 1)
+                                : table.layout->kind == TableKind::kLevels ? level_end_ms
+                                                                           : INT64_MAX;
+      return RowRequest{.table_index = static_cast<uint8_t>(position.table_index),
+                        .last_key = cursor.last_key,
+                        .end_value = end_value,
+                        .table_name = table.layout->name};
+    }
+  }
+  return std::nullopt;
+}
+
+void PeerRowCopier::handle_answer(size_t peer_index, const RowRequest& request, const RowAnswer& answer) {
+  Position& position = cursors_.at(peer_index);
+  TableCursors& cursors = position.tables[request.table_index];
+  const auto entry = cursors.upper_bound(request.last_key);
+  auto& [end_key, cursor] = *entry;
+  cursor.is_requested = false;
+  // A rescan has moved the cursor.
+  if (cursor.last_key != request.last_key) {
+    return;
+  }
+  const bool has_rows = answer.last_key.size() == request.last_key.size() &&
+                        answer.last_key > request.last_key && answer.last_key[0] < request.end_value;
   if (has_rows) {
-    cursor.last_keys[request.table_index] = answer.last_key;
+    cursor.last_key = answer.last_key;
     batches_.push_back({request.table_index, answer.rows});
-  } else {
-    cursor.table_index = (request.table_index + 1) % cursor.last_keys.size();
   }
-  return has_rows || request.table_index + 1U != cursor.last_keys.size();
+  if (has_rows && cursor.last_key < end_key) {
+    if (const std::optional<std::vector<int64_t>> split_key = find_split_key(request, answer, end_key)) {
+      cursors.emplace(*split_key, cursor);
+      cursor.last_key = *split_key;
+    }
+  } else if (end_key[0] == INT64_MAX) {
+    cursor.is_at_end = true;
+  } else {
+    cursors.erase(entry);
+  }
+  while (has_open_pass(peer_index) && position.tables[position.table_index].begin()->second.is_at_end) {
+    ++position.table_index;
+  }
 }
 
 void PeerRowCopier::store_rows(Database& database, size_t peer_count) {
@@ -273,8 +339,8 @@ void PeerRowCopier::store_rows(Database& database, size_t peer_count) {
   // An old disk has an old cursor too.
   if (cursors_.size() == peer_count) {
     int64_t copied_ms = INT64_MAX;
-    for (const auto& [peer_index, cursor] : cursors_) {
-      copied_ms = std::min(copied_ms, cursor.last_keys.back()[0]);
+    for (const auto& [peer_index, position] : cursors_) {
+      copied_ms = std::min(copied_ms, position.tables.back().begin()->second.last_key[0]);
     }
     Statement(database, "UPDATE heartbeat SET peer_levels_ms = ?").run(copied_ms);
   }

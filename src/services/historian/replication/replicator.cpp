@@ -34,6 +34,9 @@ constexpr int64_t kReadTimeoutMs = 60'000;
 // While no replica has shown a record, the silent gateways have probably not been installed yet. One that
 // runs has had several requests by then.
 constexpr int64_t kNewDeploymentTimeoutMs = 20'000;
+// These bound the work of one advance, for which an order may wait. The replicas share the blocks.
+constexpr size_t kMaxRestoredCount = 32'768;
+constexpr size_t kMaxAppendedBlockCount = 2048;
 
 // `reader` is past the header of an item with at least one record.
 KeyRange read_key_range(WireReader& reader) {
@@ -206,12 +209,17 @@ bool Replicator::has_gateway_booted(const Replica& replica) const {
 }
 
 bool Replicator::has_work(int64_t now_ms) const {
-  return is_reading_ || !former_replicas_.empty() || now_ms >= next_round_ms_ ||
+  return is_reading_ || restored_count_ > 0 || !former_replicas_.empty() || now_ms >= next_round_ms_ ||
          links_.has_unacknowledged_commits() || std::ranges::any_of(replicas_, [&](const Replica& replica) {
            return has_gateway_booted(replica) || !replica.blocks.is_idle() ||
                   !replica.pending_sites.empty() || !replica.changed_sites.empty() ||
                   !replica.pending_reservations.empty() || !replica.unsynced_reservations.empty();
          });
+}
+
+bool Replicator::has_full_batch() const {
+  return restored_count_ >= kMaxRestoredCount ||
+         std::ranges::any_of(replicas_, &GatewayReplica::has_full_batch, &Replica::blocks);
 }
 
 void Replicator::follow_gateway(int64_t now_ms, Replica& replica) {
@@ -241,6 +249,7 @@ void Replicator::follow_gateway(int64_t now_ms, Replica& replica) {
 
 void Replicator::advance(int64_t now_ms, const ArchiveGetter& get_archive,
                          const GatewayLinks::ItemHandler& restore_item) {
+  restored_count_ = 0;
   for (Replica& replica : replicas_) {
     follow_gateway(now_ms, replica);
     read_blocks(replica, get_archive, restore_item);
@@ -266,7 +275,7 @@ void Replicator::advance(int64_t now_ms, const ArchiveGetter& get_archive,
   });
   for (Replica& replica : replicas_) {
     advance_batch(now_ms, replica);
-    write_blocks(now_ms, replica, get_archive);
+    write_blocks(now_ms, replica, get_archive, 1 + kMaxAppendedBlockCount / replicas_.size());
     replica.blocks.send_requests(now_ms);
     is_any_reading |= replica.is_first_session && replica.blocks.is_reading() &&
                       replica.blocks.get_reply_age_ms(now_ms) < kReadTimeoutMs;
@@ -406,7 +415,12 @@ Replicator::ReplicaGroup Replicator::assign_site(SiteIndex site) {
 
 void Replicator::read_blocks(Replica& replica, const ArchiveGetter& get_archive,
                              const GatewayLinks::ItemHandler& restore_item) {
-  for (const auto& [index, content, is_intact] : replica.blocks.take_read_blocks()) {
+  while (restored_count_ < kMaxRestoredCount) {
+    const std::optional<ReplicaBlock> read_block = replica.blocks.take_read_block();
+    if (!read_block) {
+      return;
+    }
+    const auto& [index, content, is_intact] = *read_block;
     WireReader block(content);
     for (auto item = read_block_item(block); !item.empty(); item = read_block_item(block)) {
       WireReader reader(item);
@@ -437,6 +451,7 @@ void Replicator::read_blocks(Replica& replica, const ArchiveGetter& get_archive,
       }
       has_found_lost_records_ |= get_archive().get_monitor().get_damaged_keys(site).get_ranges().empty();
       restore_item(item);
+      restored_count_ += keys.last.sequence - keys.first.sequence + 1;
       restoring_commit_ = last_commit_ + 2;  // The next commit may have begun already.
     }
   }
@@ -474,7 +489,8 @@ void Replicator::write_reservations(Replica& replica) const {
   }
 }
 
-void Replicator::write_blocks(int64_t now_ms, Replica& replica, const ArchiveGetter& get_archive) const {
+void Replicator::write_blocks(int64_t now_ms, Replica& replica, const ArchiveGetter& get_archive,
+                              size_t max_block_count) const {
   // A full replica that lacks nothing evicts nothing.
   if (replica.blocks.is_full() && replica.blocks.is_synced()) {
     std::erase_if(replica.pending_sites, [&](SiteIndex site) {
@@ -498,7 +514,8 @@ void Replicator::write_blocks(int64_t now_ms, Replica& replica, const ArchiveGet
     replica.spare_index = evict_segment(replica, get_archive());
   }
   write_reservations(replica);
-  while (!replica.pending_sites.empty() && replica.blocks.can_append()) {
+  for (size_t count = 0;
+       count < max_block_count && !replica.pending_sites.empty() && replica.blocks.can_append(); ++count) {
     Archive& archive = get_archive();
     ReplicaContent content{};
     WireWriter block(content);

@@ -39,6 +39,8 @@ class Replicator {
 
   // Whether advance has anything to do.
   bool has_work(int64_t now_ms) const;
+  // Whether the read of a replica waits for the next commit.
+  bool has_full_batch() const;
   // Passes each item of a replica that the archive lacks to `restore_item`, and sends what the replicas lack.
   // Does not call `get_archive` while it only waits for replies.
   void advance(int64_t now_ms, const ArchiveGetter& get_archive,
@@ -111,7 +113,8 @@ class Replicator {
   void reserve_epoch(SiteIndex site, uint32_t epoch);
   std::set<SiteIndex> list_reserved_sites() const;
   uint32_t evict_segment(Replica& replica, const Archive& archive) const;
-  void write_blocks(int64_t now_ms, Replica& replica, const ArchiveGetter& get_archive) const;
+  void write_blocks(int64_t now_ms, Replica& replica, const ArchiveGetter& get_archive,
+                    size_t max_block_count) const;
   void write_reservations(Replica& replica) const;
 
   const Catalogue& catalogue_;
@@ -128,6 +131,7 @@ class Replicator {
   std::set<ReplicaGroup> groups_;                  // The distinct ones.
   uint64_t last_commit_ = 1;       // Counts the store's commits. The first stands for all earlier boots'.
   uint64_t restoring_commit_ = 0;  // By this one, the store has every item that was restored so far.
+  size_t restored_count_ = 0;      // Of records, in the last advance.
   size_t notice_count_ = 0;
   int64_t next_round_ms_ = INT64_MAX;
   bool is_reading_ = true;

@@ -135,6 +135,9 @@ void HistorianServer::change_settings(int64_t now_ms, ServerSettings settings) {
 }
 
 int64_t HistorianServer::get_next_timer_ms() const {
+  if (historian_ && historian_->has_full_batch()) {
+    return last_advance_ms_;
+  }
   return std::min(find_next_multiple(last_advance_ms_, schedule_.awaited_period_ms),
                   find_next_multiple(last_advance_ms_, kTickPeriodMs));
 }
@@ -154,7 +157,7 @@ void HistorianServer::advance(int64_t now_ms) {
   const int64_t previous_ms = std::exchange(last_advance_ms_, now_ms);
   const auto is_due = [&](int64_t period_ms) { return now_ms >= find_next_multiple(previous_ms, period_ms); };
   use_store([&](Historian& historian) {
-    if (historian.is_commit_urgent() ||
+    if (historian.is_commit_urgent() || historian.has_full_batch() ||
         is_due(historian.is_commit_awaited(now_ms) ? schedule_.awaited_period_ms : schedule_.period_ms)) {
       schedule_.is_pipelined ? historian.begin_commit(now_ms) : historian.commit(now_ms);
     }
