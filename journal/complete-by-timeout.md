@@ -20,4 +20,20 @@ so the manual's rule let the operator replace the only disk that had them.
 
 **Cost.** Schema 8. A peer that dies in the seconds between its first answer and the end of the first comparison keeps the phase `catching_up` until it returns, is replaced or is removed with `--abandon-history`.
 
-**Left open.** A store that lacks only levels, beside a peer that has been silent since the boot, shows no evidence, and leaves the phase.
+## A store that lacked only levels
+
+The first fix left this open. After an outage of the historian, the sites' rings return every record, so no gap and no replica shows a loss. But the levels of that time are only in the peer's store.
+Beside a peer that had been silent since the boot, the historian left `catching_up`, and the manual's rule then allowed replacing that peer's disk.
+
+| option | verdict |
+| --- | --- |
+| wait only if a gateway's drop notice shows that the peer ran meanwhile | a gateway forgets that at its reboot, and in dry weather it takes an hour to drop anyone |
+| do not wait if the peer was already silent before the outage | it may have run in between |
+| wait after any restart | a restart for `apply` or an upgrade loses nothing |
+| wait if the stored heartbeat is over 60 s from the boot, or a gateway has dropped this historian | chosen. A shorter outage misses at most one status of each site, which the boot's status round replaces. |
+
+The evidence is stored in the transaction that renews the heartbeat, so a second restart keeps it. `PeerCopyTest.AStoreThatHasMissedLevelsIsCatchingUpUntilItsSilentPeerReturns` fails without the fix.
+
+**Cost.** If both historians go down and only one returns, it shows `catching_up` and `missing_history` until the other is replaced or removed, although that one has nothing more. It takes orders meanwhile.
+
+**Left open.** The first historian with an empty disk, empty replicas and no gap in any log cannot tell an old deployment from a new one, and does not wait.
