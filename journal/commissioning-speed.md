@@ -17,8 +17,8 @@ and 5.2 s, and was slower again on 32 threads.
 That is 134,000 steps of 43 us. Building 36 solvers took 6% more. Independent runs in parallel could therefore save only a quarter, and no round can be guessed:
 each lowers other sites, by amounts that come from the round before. The step itself had to be divided.
 
-**The limit.** The conduit kernel is at [its roofline](plant-speed.md) within a factor of 1.5, and is 45% of a step. So 134,000 steps need about 4 s on one thread.
-On 16 they need 0.35 s at today's step, and the serial derivations add 0.2 s.
+**The limit.** With every vector pipe full, a step would take [16 us](plant-speed.md#roofline), and these runs 2.1 s on one thread.
+On 16 threads they need 0.35 s at today's step, and the serial derivations add 0.2 s.
 
 ## Subdomains
 
@@ -30,7 +30,7 @@ still be exact on its subtree. It has its own arrays, runoff, gates and floods, 
 
 - **Overdrafts move further.** A cut passes to the next node in the same step, and along a dry chain it has no bound. Both owners of a border link compute it,
   and add a hash of each step with opposite signs. If the sum is not 0, the run repeats with an exchange after every step, and then on one thread.
-  With no spare link in the halo, 5 of 14 runs of seven cities failed this check. With one, none of 7 did.
+  With no spare link in the halo, about a fifth of the cities failed this check. With one, none of the 54 below did, in up to 16 subdomains.
 - **The bits are the same.** A subdomain keeps the whole network's order of nodes, time step and section tables. Similar shapes share the table of the first, so tables built from a part would differ.
 - **A control rule** puts its nodes into one subdomain, at distance 0 from each other. PID and curve rules, street inlets, LID controls, seepage and evaporation
   keep a network whole, as do halos that cover three quarters of it. It then runs in slices as before.
@@ -82,10 +82,10 @@ and from 863 to 945 MB at 24,000 sites. Four runs of four threads each on four b
 
 ## What stands in the way
 
-- **One thread** is 1.4 times its limit. The rest is spread over a dozen loops of 1 to 7% each. Runoff, at 6%, is the same in every round of a storm and could be
+- **One thread** is 2.7 times its limit. The conduit kernel, which [two rounds](plant-speed.md) have tuned, is 45% of it, and the rest is spread over a dozen loops of 1 to 7% each. Runoff, at 6%, is the same in every round of a storm and could be
   recorded once. A large gain needs fewer simulated hours, which would change every safe depth, so it was not tried.
 - **Sixteen threads** are 2.3 times their limit. The mean subdomain computes for 0.7 s, twice its share, because of its halo, its exchange and its partly filled vectors.
-  The slowest takes 1.25 to 1.45 times the mean, although their sizes differ by a tenth, and that varies from run to run. On 8 threads it is under 1.15, so
+  The slowest takes 1.25 to 1.45 times the mean, although their sizes differ by a tenth, and that varies from run to run. On 8 threads it is about 1.1, so
   virtual cores probably share physical ones. Waiting beyond that is a tenth to a quarter of the time.
 - Baselines on a second group of threads could save at most a quarter, and only with more than 16 real cores or two groups of 8, which are each 0.25 s slower.
 

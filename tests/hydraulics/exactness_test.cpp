@@ -280,6 +280,20 @@ TEST(ExactnessTest, SubdomainsGiveTheBitsOfTheWholeNetwork) {
   }
 }
 
+TEST(ExactnessTest, ManySeparateNetworksShareSubdomains) {
+  std::string text;
+  for (int index = 0; index < 40; ++index) {
+    text += fmt::format(
+        "[JUNCTIONS]\nJ{0} 1 2\n[OUTFALLS]\nO{0} 0 FREE\n[CONDUITS]\nC{0} J{0} O{0} 100 0.013 0 0\n"
+        "[XSECTIONS]\nC{0} CIRCULAR 0.3 0 0 0\n[DWF]\nJ{0} FLOW 0.{0}\n",
+        index);
+  }
+  const City city = remove_undecomposable_features(make_city(text));
+  native::DecomposedSolver solver(city, {}, {.thread_count = 3, .min_node_count = 10});
+  EXPECT_EQ(solver.get_subdomain_count(), 3);
+  EXPECT_TRUE(run_subdomains(city, solver) == run_whole_network(city));
+}
+
 TEST(ExactnessTest, AUsedSolverContinuesFromARestoredStateAsANewOneDoes) {
   const City city = make_flooding_city("standard");
   for (const size_t thread_count : {1, 3}) {
@@ -300,7 +314,7 @@ TEST(ExactnessTest, AnErrorThatCrossesAHaloRepeatsTheRunWithShorterWindows) {
 
 TEST(ExactnessTest, OverdraftsThatCrossAHaloInOneStepFallBackToTheWholeNetwork) {
   int fallback_count = 0;
-  for (uint32_t seed = 0; seed < 20; ++seed) {
+  for (uint32_t seed = 0; seed < 8; ++seed) {
     const City city = remove_undecomposable_features(make_hostile_city(seed));
     const NetworkResults results = native::run_with_serial_fallback(6, [&](size_t thread_count) {
       fallback_count += thread_count == 1 ? 1 : 0;

@@ -20,10 +20,10 @@ uint32_t find_index(std::span<const uint32_t> sorted_values, uint32_t value) {
   return entry != sorted_values.end() && *entry == value ? entry - sorted_values.begin() : kNoIndex;
 }
 
-// The spanning forest of a depth-first order, from which subtrees are removed. Indices are into that order.
-class SpanningForest {
+// The spanning tree of a depth-first order, from which subtrees are removed. Indices are into that order.
+class SpanningTree {
  public:
-  SpanningForest(const City& city, std::span<const uint32_t> node_order)
+  SpanningTree(const City& city, std::span<const uint32_t> node_order)
       : node_order_(node_order), parents_(node_order.size(), kNoIndex), sizes_(node_order.size(), 1) {
     std::vector<uint32_t> index_by_node(node_order.size(), kNoIndex);
     for (uint32_t index = 0; index < node_order.size(); ++index) {
@@ -34,6 +34,10 @@ class SpanningForest {
           parents_[index] = other;
         }
       }
+      // Separate networks hang below each other, so that one subtree can hold many small ones.
+      if (parents_[index] == kNoIndex && index > 0) {
+        parents_[index] = index - 1;
+      }
       index_by_node[node] = index;
     }
     for (size_t index = node_order.size(); index-- > 0;) {
@@ -43,7 +47,7 @@ class SpanningForest {
     }
   }
 
-  // Removes the largest subtree of at most `max_size` nodes, and appends them to `nodes`. The forest must not
+  // Removes the largest subtree of at most `max_size` nodes, and appends them to `nodes`. The tree must not
   // be empty.
   void remove_subtree(size_t max_size, std::vector<uint32_t>& nodes) {
     const uint32_t root =
@@ -143,7 +147,7 @@ bool is_decomposable(const Model& model) {
 Decomposition decompose_network(const City& city, std::span<const uint32_t> node_order, size_t max_count,
                                 size_t halo_depth) {
   std::vector<uint32_t> owner_by_node(node_order.size());
-  SpanningForest forest(city, node_order);
+  SpanningTree tree(city, node_order);
   for (size_t owner = 0, remaining_count = node_order.size(); remaining_count > 0; ++owner) {
     const size_t open_count = max_count - owner;
     const size_t size = (remaining_count + open_count - 1) / open_count;
@@ -151,7 +155,7 @@ Decomposition decompose_network(const City& city, std::span<const uint32_t> node
         open_count > 1 ? static_cast<size_t>(kSizeTolerance * static_cast<double>(size)) : 0;
     std::vector<uint32_t> nodes;
     while (nodes.size() + tolerance < size) {
-      forest.remove_subtree(size + tolerance - nodes.size(), nodes);
+      tree.remove_subtree(size + tolerance - nodes.size(), nodes);
     }
     for (const uint32_t node : nodes) {
       owner_by_node[node] = owner;
