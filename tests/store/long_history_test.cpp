@@ -304,6 +304,29 @@ TEST_F(SqliteHistory, QueriesAndARepairReadASmallPartOfTheFile) {
   EXPECT_THAT(HistorianReader(path).read_spill_totals()[0], ElementsAre(kRecordCount - 3));
 }
 
+TEST_F(SqliteHistory, TheSearchForEachSitesPermitReadsEachPageOnce) {
+  constexpr SiteIndex kSiteCount = 400;
+  store.historian.reset();
+  {
+    std::vector<StoredRecord> records;
+    for (uint32_t index = 0; index < 500 * kSiteCount; ++index) {
+      records.push_back({static_cast<SiteIndex>(index % kSiteCount),
+                         {{1, 1 + index / kSiteCount}, index * kReadingPeriodMs, RecordKind::kCommand}});
+    }
+    Database database(path, StoreAccess::kReadWrite);
+    Transaction transaction(database);
+    database.get_records().insert_records(records);
+    transaction.commit();
+  }
+  const HistorianReader reader(path);
+  EXPECT_LT(count_read_bytes([&] {
+              for (SiteIndex site = 0; site < kSiteCount; ++site) {
+                EXPECT_TRUE(reader.read_newest_records(site, 1, std::array{RecordKind::kPermit}).empty());
+              }
+            }),
+            file_size(path));
+}
+
 class LargeFile : public SqliteHistory {
  protected:
   // The checksum 0 marks a row that a script has written.

@@ -94,8 +94,8 @@ class SqliteRecords final : public RecordTable {
   }
 
   void scan_rows(const RecordFilter& filter, const RowVisitor& visit) override {
-    if (filter.period != TimeRange{} && !std::exchange(has_period_cache_, true)) {
-      connection_.enlarge_cache();
+    if (filter.period != TimeRange{}) {
+      enlarge_cache();
     }
     const RecordKindBits kind_bits = filter.kind ? get_kind_bit(*filter.kind) : kAllRecordKindBits;
     // The rows of a run come in order without being sorted, since CROSS JOIN fixes the order of the loops.
@@ -136,6 +136,10 @@ class SqliteRecords final : public RecordTable {
   }
 
   std::vector<RecordRow> read_newest_rows(SiteIndex site, size_t count, RecordKindBits kind_bits) override {
+    // A reader asks for the permit of each site. One that has none takes a scan of its unpacked rows.
+    if (kind_bits == get_kind_bit(RecordKind::kPermit)) {
+      enlarge_cache();
+    }
     auto query = select_newest_.find(kind_bits);
     if (query == select_newest_.end()) {
       query = select_newest_
@@ -153,6 +157,12 @@ class SqliteRecords final : public RecordTable {
   uint64_t count_records() override { return query_integer(connection_, "SELECT sum(row_count) FROM runs"); }
 
  private:
+  void enlarge_cache() {
+    if (!std::exchange(has_period_cache_, true)) {
+      connection_.enlarge_cache();
+    }
+  }
+
   // From the row of `key` to the end of its run, or no rows. Without the index, it searches back from the
   // newest run, which is quick for the few recent keys that a run without faults asks for.
   RecordRun find_rows(SiteIndex site, RecordKey key) {
