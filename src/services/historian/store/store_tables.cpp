@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "services/historian/sqlite/sqlite_connection.h"
 #include "services/historian/sqlite/sqlite_schema.h"
@@ -12,6 +13,9 @@ namespace {
 
 using enum TableKind;
 using TableEntry = std::pair<std::string_view, TableKind>;
+
+// Spreads the cost of a statement over the rows of a large table.
+constexpr size_t kBatchRowCount = 64;
 
 // In the order of merges and copies, so that years of levels hold up nothing else.
 constexpr auto kTableKinds = std::to_array<TableEntry>({
@@ -116,18 +120,35 @@ std::span<const StoreTable> list_store_tables() {
 void copy_table(const TableLayout& table, Database& source, Database& target,
                 std::string_view conflict_clause) {
   const std::string columns = fmt::format("\"{}\"", fmt::join(table.columns, "\", \""));
-  const std::unique_ptr<Cursor> insert = target.get_connection().prepare(
-      fmt::format("INSERT INTO \"{}\"({}) VALUES({}) {}", table.name, columns,
-                  fmt::join(std::string(table.columns.size(), '?'), ", "), conflict_clause));
-  std::vector<SqlValue> values(table.columns.size());
+  const auto prepare_insert = [&](size_t row_count) {
+    const std::string row = fmt::format("({})", fmt::join(std::string(table.columns.size(), '?'), ", "));
+    return target.get_connection().prepare(fmt::format("INSERT INTO \"{}\"({}) VALUES {} {}", table.name,
+                                                       columns, fmt::join(std::vector(row_count, row), ", "),
+                                                       conflict_clause));
+  };
+  // Text and bytes last only as long as their row.
+  const bool has_only_integers = std::ranges::all_of(std::views::iota(size_t{0}, table.columns.size()),
+                                                     [&](size_t index) { return table.is_integer(index); });
+  const size_t batch_row_count = has_only_integers ? kBatchRowCount : 1;
+  const std::unique_ptr<Cursor> insert = prepare_insert(batch_row_count);
+  std::vector<SqlValue> values;
+  const auto insert_values = [&](Cursor& statement) {
+    statement.bind(values);
+    statement.run();
+    values.clear();
+  };
   source.get_connection().scan_query(fmt::format("SELECT {} FROM \"{}\"", columns, table.name),
                                      [&](const Row& row) {
-                                       for (size_t column = 0; column < values.size(); ++column) {
-                                         values[column] = read_value(table, row, static_cast<int>(column));
+                                       for (size_t column = 0; column < table.columns.size(); ++column) {
+                                         values.push_back(read_value(table, row, static_cast<int>(column)));
                                        }
-                                       insert->bind(values);
-                                       insert->run();
+                                       if (values.size() == batch_row_count * table.columns.size()) {
+                                         insert_values(*insert);
+                                       }
                                      });
+  if (!values.empty()) {
+    insert_values(*prepare_insert(values.size() / table.columns.size()));
+  }
 }
 
 }  // namespace stormmesh
