@@ -306,10 +306,12 @@ TEST_F(SqliteHistory, QueriesAndARepairReadASmallPartOfTheFile) {
 
 TEST_F(SqliteHistory, TheSearchForEachSitesPermitReadsEachPageOnce) {
   constexpr SiteIndex kSiteCount = 400;
+  constexpr uint32_t kRecordCount = 500 * kSiteCount;
   store.historian.reset();
   {
     std::vector<StoredRecord> records;
-    for (uint32_t index = 0; index < 500 * kSiteCount; ++index) {
+    records.reserve(kRecordCount);
+    for (uint32_t index = 0; index < kRecordCount; ++index) {
       records.push_back({static_cast<SiteIndex>(index % kSiteCount),
                          {{1, 1 + index / kSiteCount}, index * kReadingPeriodMs, RecordKind::kCommand}});
     }
