@@ -47,9 +47,9 @@ int64_t shift_edge_ms(int64_t edge_ms, int64_t lead_ms) {
 
 RecordDates::RecordDates(Database& database, size_t site_count, int64_t now_ms)
     : database_(database),
+      site_count_(site_count),
       now_ms_(now_ms),
-      clock_steps_(read_clock_steps(database)),
-      keys_(database.get_records().read_key_sets(site_count)) {}
+      clock_steps_(read_clock_steps(database)) {}
 
 const ClockStep* RecordDates::find_step(SiteIndex site, uint32_t epoch) const {
   const auto steps =
@@ -99,6 +99,9 @@ std::vector<BootDates> RecordDates::date_boots(SiteIndex site) const {
 }
 
 std::span<const BootDates> RecordDates::read_boots(SiteIndex site) {
+  if (keys_.empty()) {
+    keys_ = database_.get_records().read_key_sets(site_count_);
+  }
   const auto entry = boots_.find(site);
   return entry != boots_.end() ? entry->second : boots_[site] = date_boots(site);
 }

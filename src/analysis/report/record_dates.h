@@ -31,9 +31,11 @@ class RecordDates {
   std::vector<BootDates> date_boots(SiteIndex site) const;
 
   Database& database_;
+  size_t site_count_;
   int64_t now_ms_;
   std::vector<ClockStep> clock_steps_;
-  std::vector<KeySet> keys_;  // By site.
+  // By site. They take seconds on PostgreSQL, so a report starts its other scan before it reads them.
+  std::vector<KeySet> keys_;
   std::map<SiteIndex, std::vector<BootDates>> boots_;
 };
 

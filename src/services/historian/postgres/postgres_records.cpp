@@ -16,8 +16,7 @@ constexpr int kGapKind = static_cast<int>(RecordKind::kGap);
 constexpr const char* kRowsInPeriod = R"sql(
 period.* FROM (SELECT site_id FROM sites WHERE {} ORDER BY 1) AS selected, LATERAL (
   SELECT *, ctid FROM record_rows
-  WHERE site_id = selected.site_id AND kind_id IN ({}) AND time_ms >= {} AND time_ms < {}
-  ORDER BY kind_id, time_ms OFFSET 0) AS period)sql";
+  WHERE site_id = selected.site_id AND kind_id IN ({}) AND time_ms >= {} AND time_ms < {} OFFSET 0) AS period)sql";
 
 // COPY's binary format: a signature, no flags and no header extension; for each row its field count, and the
 // size and the bytes of each field; and a field count of -1. All numbers are big-endian.
