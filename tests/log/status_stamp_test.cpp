@@ -123,6 +123,16 @@ TEST_F(StatusStampTest, P3AStepOfAClockWhileItsControllerIsDownIsMeasured) {
                                      is_lead(5, 2, is_near(-900'000)), is_lead(5, 3, 0)}));
 }
 
+TEST_F(StatusStampTest, P3ALeadDoesNotDependOnTheTransitOfTheStatuses) {
+  run_for(1800);
+  reboot_with_lag(5, -600'000);
+  run_for(3600);
+  Database database(network_.get_database_path(), StoreAccess::kReadOnly);
+  EXPECT_THAT(read_clock_steps(database),
+              testing::Contains(testing::FieldsAre(
+                  5, 2, kHistorianClock, testing::AllOf(testing::Ge(595'000), testing::Le(605'000)))));
+}
+
 TEST_F(StatusStampTest, P3AWrongClockOfTheHistorianLeavesNoLeadOnceItIsSet) {
   for (const int64_t offset_ms : {300'000, 600'000, 0}) {
     run_for(3600);

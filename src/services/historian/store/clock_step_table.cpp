@@ -1,5 +1,6 @@
 #include "services/historian/store/clock_step_table.h"
 
+#include <algorithm>
 #include <cstdlib>
 #include <utility>
 
@@ -10,6 +11,8 @@ namespace {
 
 // Later statuses of a boot refine its offset for this long. After that, a change is drift.
 constexpr int64_t kMeasurementMs = 3'600'000;
+// Of a status from 12 hops away. A stamp has no tag, so a relay cannot raise a lead by more.
+constexpr int64_t kMaxTransitMs = 120'000;
 
 void write_lead(Database& database, SiteIndex site, uint32_t epoch, int64_t lead_ms) {
   Statement(database, "DELETE FROM clock_steps WHERE site_id = ? AND epoch = ?").run(site, epoch);
@@ -84,10 +87,10 @@ void clear_leads_of_historian_step(Database& database, int64_t step_ms) {
 void ClockStepTable::add_lead(int64_t now_ms, SiteIndex site, uint32_t epoch, int64_t lead_ms,
                               int64_t stamp_lead_ms) {
   BootClock& clock = sites_[site];
-  // A pause between the historian's reading of its clock and of a status looks like a lead, but not by the
-  // stamp.
-  if (lead_ms >= kMinClockStepMs && lead_ms - stamp_lead_ms >= kMinClockStepMs) {
-    lead_ms = stamp_lead_ms - stamp_lead_ms % kSamplePeriod.count();
+  // A lead is too low by the status's time in transit, and a pause between the historian's reading of its
+  // clock and of a status looks like one. The stamp has neither error.
+  if (lead_ms >= kMinClockStepMs) {
+    lead_ms = std::min(stamp_lead_ms - stamp_lead_ms % kSamplePeriod.count(), lead_ms + kMaxTransitMs);
   }
   lead_ms = std::abs(lead_ms) >= kMinClockStepMs ? lead_ms : 0;
   const bool is_agreeing = lead_ms == 0 && std::abs(stamp_lead_ms) < kMinClockStepMs;
