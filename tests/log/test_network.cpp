@@ -16,7 +16,6 @@ namespace stormmesh::test {
 namespace {
 
 constexpr int64_t kStepMs = 250;
-constexpr int64_t kCommitPeriodMs = 60'000;
 
 Instant get_instant(int64_t now_ms) { return Instant{Duration{now_ms}}; }
 
@@ -243,7 +242,7 @@ void TestNetwork::run_step() {
   }
   if (historian && is_sample_time) {
     historian->handle_tick(get_historian_ms());
-    if (now_ms % kCommitPeriodMs == 0) {
+    if (now_ms % commit_period_ms == 0) {
       historian->commit(get_historian_ms());
     }
   }

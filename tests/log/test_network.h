@@ -111,6 +111,7 @@ class TestNetwork {
   int64_t historian_offset_ms = 0;
   uint64_t historian_clock_id = 0;  // A boot of the historian's machine changes it.
   int64_t commit_duration_ms = 0;   // By which the historian finds its clock ahead of each call's time.
+  int64_t commit_period_ms = 60'000;
   double loss = 0.25;
   int64_t min_delay_ms = 3000;
   int64_t max_delay_ms = 5000;

@@ -5,6 +5,7 @@ namespace {
 
 constexpr uint8_t kPollBit = 0x01;
 constexpr uint8_t kAcknowledgementsBit = 0x02;
+constexpr uint8_t kBacklogBit = 0x04;
 
 // An acknowledgement starts with the size of its bitmap in bytes, and this bit unless it is the last.
 constexpr uint8_t kMoreBit = 0x80;
@@ -15,7 +16,8 @@ using Bitmap = std::bitset<kLinkWindowSize>;
 
 LinkFrameWriter::LinkFrameWriter(const LinkHeader& header, std::span<uint8_t> frame)
     : writer_(frame), committed_end_(header.committed_end) {
-  writer_.write<uint8_t>(kLinkFrameTag | (header.is_poll ? kPollBit : 0));
+  writer_.write<uint8_t>(kLinkFrameTag | (header.is_poll ? kPollBit : 0) |
+                         (header.has_backlog ? kBacklogBit : 0));
   writer_.write<AddressBits>(header.is_poll ? get_address_bit(header.next_hop) : 0);
   writer_.write(header.credit_count);
   writer_.write(header.hop_count);
@@ -76,6 +78,7 @@ LinkFrameReader::LinkFrameReader(std::span<const uint8_t> frame) : reader_(frame
     reader_.invalidate();
   }
   header_.is_poll = (flags & kPollBit) != 0;
+  header_.has_backlog = (flags & kBacklogBit) != 0;
   has_acknowledgement_ = (flags & kAcknowledgementsBit) != 0;
   reader_.read<AddressBits>();
   header_.credit_count = reader_.read<uint8_t>();

@@ -54,6 +54,8 @@ struct LinkHeader {
   uint8_t credit_count = 0;      // The items that the sender has space for, up to kMaxCreditCount.
   bool is_poll = false;          // The sender asks `next_hop` for an acknowledgement.
   SiteIndex sender = kNoSite;
+  bool has_backlog =
+      false;  // The sender, or a site that routes through it, waits for commits to export more.
 
   bool operator==(const LinkHeader&) const = default;
 };

@@ -10,6 +10,11 @@
 
 namespace stormmesh {
 
+constexpr bool is_order_record(const Record& record) {
+  return record.kind == RecordKind::kOrder || record.kind == RecordKind::kOrderCopy ||
+         record.kind == RecordKind::kOrderState || record.kind == RecordKind::kOrderOutcome;
+}
+
 // The `detail` of the kAuthor record that precedes those of the name, which count from 0. Its `amount` holds
 // the order's sequence and target. Logs of earlier releases have one with detail 4 in its place.
 inline constexpr uint8_t kOrderLinksDetail = 5;

@@ -303,9 +303,22 @@ class Historian::Implementation {
            !(catch_up.awaits_gateways(now_ms) && find_unread_gateway(count_required_copies(catalogue)));
   }
 
+  // A site may take hours to send its ring again. A release of what its PLC holds need not wait for that.
+  bool can_judge_release_early(int64_t now_ms, const OrderRequest& request) {
+    Archive& archive = await_archive();
+    const CatchUp& catch_up = archive.get_catch_up();
+    const ActuatorId actuator = get_actuator(request);
+    return !catch_up.awaits_gateways(now_ms) && !find_unread_gateway(1) &&
+           !catch_up.awaits_site(now_ms, actuator.site, CatchUpStage::kOrdersKnown) &&
+           (request.target_id == 0 ||
+            archive.get_orders().find_order(actuator, request.target_id) != nullptr) &&
+           archive.get_orders().are_live_orders_settled(actuator);
+  }
+
   bool is_entry_current(int64_t now_ms, const OrderRequest& request) {
     return (request.action == OrderAction::kOverride ? can_judge_override(now_ms, get_actuator(request))
                                                      : has_site_orders(now_ms, request.site)) ||
+           (request.action == OrderAction::kRelease && can_judge_release_early(now_ms, request)) ||
            is_bug_planted("override_supersedes_lockout");
   }
 

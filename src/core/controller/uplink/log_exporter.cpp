@@ -5,8 +5,6 @@
 namespace stormmesh {
 namespace {
 
-// Bounds the work of one cycle. A link carries fewer than this many items in that time.
-constexpr unsigned kMaxBatchesPerCycle = 32;
 // The historian repeats a request until records arrive, which may take this long.
 constexpr int64_t kMinResendIntervalMs = 600'000;
 // A record that stays unreadable for this long is given up, so that the later ones can enter the historian's
@@ -41,9 +39,13 @@ LogCursor fill_batch(RecordBatchWriter& batch, const Record& first_record, LogCu
 
 }  // namespace
 
-void LogExporter::export_records(Spool& spool, bool is_urgent) {
+void LogExporter::export_records(Spool& spool, uint32_t max_item_count,
+                                 const std::optional<LogCursor>& urgent_start) {
   const uint64_t first_position = cursor_.position;
-  for (unsigned count = 0; count < kMaxBatchesPerCycle && has_records() && export_batch(spool, is_urgent);) {
+  const auto is_urgent = [&] {
+    return urgent_start && cursor_.position + kBacklogRecordCount >= urgent_start->position;
+  };
+  for (uint32_t count = 0; count < max_item_count && has_records() && export_batch(spool, is_urgent());) {
     ++count;
   }
   if (cursor_.position != first_position) {
@@ -57,7 +59,7 @@ bool LogExporter::export_batch(Spool& spool, bool is_urgent) {
   // it.
   const bool has_used_share =
       spool.is_congested() && item_count_ - committed_item_count_ >= spool.get_count() / 2;
-  if (spool.get_free_count() < 2 || has_used_share) {
+  if (spool.count_free_slots(is_urgent) < 2 || (has_used_share && !is_urgent)) {
     return false;
   }
   LogCursor next = cursor_;
@@ -89,28 +91,45 @@ bool LogExporter::export_batch(Spool& spool, bool is_urgent) {
   return true;
 }
 
+// Advances `cursor`, and returns false if the spool has not taken all that `read_record` gives.
+bool LogExporter::export_batches(Spool& spool, LogCursor& cursor, bool is_urgent, const auto& read_record) {
+  while (spool.count_free_slots(is_urgent) >= 2) {
+    LogCursor next = cursor;
+    const std::optional<Record> record = read_record(next);
+    if (!record) {
+      cursor = next;
+      return true;
+    }
+    ItemBuffer buffer;
+    RecordBatchWriter batch(site_, buffer);
+    const LogCursor batch_end = fill_batch(batch, *record, next, read_record);
+    if (!append_item(spool, buffer, batch.finish(is_urgent).size())) {
+      break;
+    }
+    cursor = batch_end;
+  }
+  return false;
+}
+
+void LogExporter::export_urgent_records(Spool& spool, const LogCursor& start) {
+  LogCursor cursor = cursor_.position > start.position ? cursor_ : start;
+  export_batches(spool, cursor, true, [this](LogCursor& from) { return log_.read_next(from); });
+}
+
+void LogExporter::export_new_records(Spool& spool, bool is_batch_time) {
+  are_new_records_due_ =
+      (are_new_records_due_ || is_batch_time) && cursor_.position + kLongResendCount < new_cursor_.position &&
+      !export_batches(spool, new_cursor_, false, [this](LogCursor& from) { return log_.read_next(from); });
+}
+
 // The historian has been told that they are absent, so it never asks for them. It takes them as late copies.
 bool LogExporter::export_hidden_records(int64_t now_ms, Spool& spool) {
   if (now_ms < hidden_read_ms_) {
     return false;
   }
   const uint32_t first_item_count = item_count_;
-  for (LogCursor& cursor = log_.get_hidden_cursor(); spool.get_free_count() >= 2;) {
-    LogCursor next = cursor;
-    const std::optional<Record> record = log_.read_hidden_record(next);
-    if (!record) {
-      cursor = next;
-      break;
-    }
-    ItemBuffer buffer;
-    RecordBatchWriter batch(site_, buffer);
-    const LogCursor batch_end =
-        fill_batch(batch, *record, next, [this](LogCursor& from) { return log_.read_hidden_record(from); });
-    if (!append_item(spool, buffer, batch.finish(false).size())) {
-      break;
-    }
-    cursor = batch_end;
-  }
+  export_batches(spool, log_.get_hidden_cursor(), false,
+                 [this](LogCursor& from) { return log_.read_hidden_record(from); });
   hidden_read_ms_ = log_.has_hidden_slots() ? now_ms + kHiddenReadPeriodMs : INT64_MAX;
   return item_count_ != first_item_count;
 }
@@ -190,6 +209,7 @@ bool LogExporter::handle_receipt(int64_t now_ms, const Receipt& receipt, const S
 }
 
 void LogExporter::rewind(const LogCursor& cursor) {
+  new_cursor_ = cursor_.position > new_cursor_.position ? cursor_ : new_cursor_;
   cursor_ = cursor;
   acknowledged_key_ = cursor.previous_key;
   committed_item_count_ = item_count_;

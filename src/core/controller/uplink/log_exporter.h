@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "core/controller/event_log/event_log.h"
 #include "core/controller/uplink/commit_markers.h"
@@ -9,6 +10,9 @@
 #include "core/protocol/downlink_frame.h"
 
 namespace stormmesh {
+
+// More unexported records than a few items hold are a backlog, which is exported in every cycle.
+inline constexpr uint32_t kBacklogRecordCount = 32;
 
 class LogExporter {
  public:
@@ -23,7 +27,15 @@ class LogExporter {
 
   uint32_t get_unexported_count() const { return log_.count_records_after(cursor_); }
   bool has_records() const { return get_unexported_count() > 0; }
-  void export_records(Spool& spool, bool is_urgent);
+  // Adds up to `max_item_count` items, in the order of the log. The records after `urgent_start` are urgent,
+  // and so are the few before it.
+  void export_records(Spool& spool, uint32_t max_item_count, const std::optional<LogCursor>& urgent_start);
+  // These two pass a backlog. The historian holds such records until the earlier ones arrive, and acts on
+  // their orders meanwhile. export_records sends them again in their turn. Those after `start` that have not
+  // been exported.
+  void export_urgent_records(Spool& spool, const LogCursor& start);
+  // Those that have been logged during a long resend.
+  void export_new_records(Spool& spool, bool is_batch_time);
   // See EventLog::has_hidden_slots. Returns whether it has added an item.
   bool export_hidden_records(int64_t now_ms, Spool& spool);
   // A quiet site asks for a receipt by the age of its records. While none comes, it keeps a probe in `spool`,
@@ -56,12 +68,15 @@ class LogExporter {
 
   void rewind(const LogCursor& cursor);
   bool export_batch(Spool& spool, bool is_urgent);
+  bool export_batches(Spool& spool, LogCursor& cursor, bool is_urgent, const auto& read_record);
   bool append_item(Spool& spool, ItemBuffer& buffer, size_t size);
 
   EventLog& log_;
   LogAuthenticator& authenticator_;
   CommitMarkers<Progress>& markers_;
   LogCursor cursor_;
+  LogCursor
+      new_cursor_;  // Before the first record that has never been exported, while `cursor_` is behind it.
   RecordKey acknowledged_key_;
   RecordKey resent_key_;          // Of the last resend request that was obeyed,
   int64_t resent_ms_ = kNeverMs;  // and its time.
@@ -74,6 +89,7 @@ class LogExporter {
   uint8_t last_commit_minute_ = 0;       // Modulo 256.
   bool has_markers_ = false;             // Spares a relayed commit the cache miss.
   bool is_receipt_due_ = false;
+  bool are_new_records_due_ = false;
   bool has_unreadable_record_ = false;
   bool has_given_up_record_ = false;  // The unreadable one after `resent_key_`.
 };

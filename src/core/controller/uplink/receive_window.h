@@ -33,6 +33,8 @@ class ReceiveWindow {
     return offset < kLinkWindowSize && !state_.received[offset];
   }
 
+  bool is_beyond_window(uint32_t index) const { return index >= state_.received_end + kLinkWindowSize; }
+
   void mark_received(uint32_t index) {
     state_.received[index - state_.received_end] = true;
     slide();

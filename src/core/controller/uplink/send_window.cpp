@@ -5,7 +5,7 @@
 namespace stormmesh {
 
 void SendWindow::restart(uint32_t committed_end) {
-  delivered_end_ = sent_end_ = committed_end;
+  delivered_end_ = sent_end_ = overtaken_end_ = committed_end;
   receiver_epoch_.reset();
   receiver_end_ = 0;
   credit_count_ = kMaxCreditCount;
@@ -62,6 +62,17 @@ void SendWindow::expire_items(uint8_t cycle, uint8_t timeout_cycles) {
     if (age_cycles >= timeout_cycles && !is_received_[offset]) {
       is_expired_[offset] = true;
     }
+  }
+}
+
+void SendWindow::expire_overtaken_items() {
+  uint32_t end = sent_end_;
+  while (end > delivered_end_ && !is_received_[end - 1 - delivered_end_]) {
+    --end;
+  }
+  first_expired_offset_ = 0;
+  for (overtaken_end_ = std::max(overtaken_end_, delivered_end_); overtaken_end_ < end; ++overtaken_end_) {
+    is_expired_[overtaken_end_ - delivered_end_] = !is_received_[overtaken_end_ - delivered_end_];
   }
 }
 

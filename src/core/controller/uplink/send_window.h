@@ -1,6 +1,7 @@
 // The sending end of one upload link: selective repeat over the indices of a spool.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bitset>
 #include <cstdint>
@@ -23,6 +24,8 @@ class SendWindow {
 
   // Marks for retransmission the items that have been in flight for `timeout_cycles` or more.
   void expire_items(uint8_t cycle, uint8_t timeout_cycles);
+  // The same, once for each item, for those that a later one has overtaken. For a link that seldom reorders.
+  void expire_overtaken_items();
   // The lowest index below `end` that is due to be sent and that the receiver has space for.
   std::optional<uint32_t> find_due_index(uint32_t end) const;
   void mark_sent(uint32_t index, uint8_t cycle);
@@ -30,6 +33,10 @@ class SendWindow {
   // The receiver holds every item below this index.
   uint32_t get_delivered_end() const { return delivered_end_; }
 
+  // The items below `end` that the receiver has not confirmed.
+  uint32_t count_missing_items(uint32_t end) const {
+    return end - std::min<uint32_t>(end, delivered_end_ + is_received_.count());
+  }
   bool is_receiver_full() const { return credit_count_ == 0; }
 
  private:
@@ -39,6 +46,7 @@ class SendWindow {
 
   uint32_t delivered_end_ = 0;
   uint32_t sent_end_ = 0;
+  uint32_t overtaken_end_ = 0;
   uint32_t receiver_end_ = 0;         // All that the receiver has confirmed is below this index of its spool.
   uint8_t first_expired_offset_ = 0;  // No item before it has expired.
   uint8_t credit_count_ = kMaxCreditCount;

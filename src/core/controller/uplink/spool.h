@@ -56,6 +56,10 @@ class Spool {
   uint32_t get_end() const { return end_; }
   uint32_t get_count() const { return end_ - begin_; }
   uint32_t get_free_count() const { return capacity_ - get_count(); }
+  // The last eighth of the slots is for urgent items, so that orders pass while nothing is committed.
+  uint32_t count_free_slots(bool is_urgent) const {
+    return get_free_count() - (is_urgent ? 0 : std::min(get_free_count(), capacity_ / 8));
+  }
   bool is_congested() const { return get_count() > capacity_ / 2; }
 
  private:

@@ -84,6 +84,7 @@ class Uplink {
   void report_status(const Sample& sample);
   void handle_status_frame(Instant now, std::optional<SiteIndex> sender, std::span<const uint8_t> frame,
                            Duration waited);
+  void update_urgent_time();
   void update_transmit_time();
   size_t build_upload_frame(Instant now, std::span<uint8_t> payload);
   void follow_route(int64_t now_ms);

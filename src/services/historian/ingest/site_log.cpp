@@ -76,15 +76,9 @@ void SiteLog::remove_duplicates(RecordStore& store) {
   }
   size_t kept_count = 0;
   for (const Record& record : added_) {
-    std::optional<Record> original;
-    if (kept_count > 0 && added_[kept_count - 1].key == record.key) {
-      original = added_[kept_count - 1];
-    } else if (record.key <= last_key_) {
-      original = store.find_record(site_, record.key);
-    } else if (const auto held = std::ranges::lower_bound(held_, record.key, {}, &Record::key);
-               held != held_.end() && held->key == record.key) {
-      original = *held;
-    }
+    const std::optional<Record> original = kept_count > 0 && added_[kept_count - 1].key == record.key
+                                               ? added_[kept_count - 1]
+                                               : find_record(record.key, store);
     if (!original) {
       added_[kept_count++] = record;
     } else if (*original != record) {
@@ -161,6 +155,14 @@ void SiteLog::store_record(const Record& record, int64_t volume_ml, RecordStore&
   } else if (record.kind == RecordKind::kFinal) {
     final_epoch_ = std::max(final_epoch_, record.key.epoch);
   }
+}
+
+std::optional<Record> SiteLog::find_record(RecordKey key, RecordStore& store) const {
+  if (key <= last_key_) {
+    return store.find_record(site_, key);
+  }
+  const auto held = std::ranges::lower_bound(held_, key, {}, &Record::key);
+  return held != held_.end() && held->key == key ? std::optional(*held) : std::nullopt;
 }
 
 Record SiteLog::read_record(RecordKey key, RecordStore& store) const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "core/protocol/upload_item.h"
@@ -44,6 +45,9 @@ class SiteLog {
   bool is_complete() const {
     return !is_open_ && final_epoch_ != 0 && final_epoch_ == last_key_.epoch && held_.empty();
   }
+
+  // Among the stored and the held records.
+  std::optional<Record> find_record(RecordKey key, RecordStore& store) const;
 
   // These serve the Replicator, which seldom needs a record that is not among the recent ones in memory.
   // `key` is one of the stored keys.

@@ -45,8 +45,10 @@ void OrderCopyIndex::load_stored_copies(RecordStore& store) {
     for (const RecordRow& row : std::views::reverse(rows)) {
       const Record& record = row.stored.record;
       if (const std::optional<StoredOrder> copy =
-              row.is_damaged() ? std::nullopt
-                               : read_order_copy(site, record, store, options_.keys.copy_key)) {
+              row.is_damaged()
+                  ? std::nullopt
+                  : read_order_copy(record, std::bind_front(&RecordStore::find_record, &store, site),
+                                    options_.keys.copy_key)) {
         add_copy(site, record.key, *copy);
       }
     }

@@ -226,7 +226,7 @@ void OrderQueue::handle_received_record(int64_t now_ms, SiteIndex site, const Re
 void OrderQueue::handle_stored_record(int64_t now_ms, SiteIndex site, const Record& record,
                                       RecordStore& store) {
   if (record.kind == RecordKind::kOrderCopy) {
-    handle_copy(now_ms, site, record, store);
+    handle_copy(now_ms, site, record, std::bind_front(&RecordStore::find_record, &store, site));
   } else if (record.kind == RecordKind::kOrder && has_actuator(site, record.asset)) {
     handle_logged_order(now_ms, site, record, store);
   } else if (has_actuator(site, record.asset)) {
@@ -258,8 +258,9 @@ void OrderQueue::acknowledge_old_release(ActuatorId actuator, const Record& reco
   }
 }
 
-void OrderQueue::handle_copy(int64_t now_ms, SiteIndex gateway, const Record& record, RecordStore& store) {
-  std::optional<StoredOrder> copy = read_order_copy(gateway, record, store, options_.keys.copy_key);
+void OrderQueue::handle_copy(int64_t now_ms, SiteIndex gateway, const Record& record,
+                             const RecordFinder& find_record) {
+  std::optional<StoredOrder> copy = read_order_copy(record, find_record, options_.keys.copy_key);
   if (!copy || !has_actuator(copy->site, copy->actuator_index)) {
     return;
   }

@@ -419,6 +419,18 @@ std::optional<uint32_t> OrderQueue::compute_digest(SiteIndex site) const {
   return digest;
 }
 
+bool OrderQueue::are_live_orders_settled(ActuatorId actuator) {
+  const ActuatorOrders& entry = actuators_[actuator];
+  const OrderSet held = entry.get_held_orders();
+  const auto is_authentic = [&](uint32_t id) {
+    return id == 0 || (entry.orders.contains(id) && entry.orders.at(id).is_authentic);
+  };
+  return held.count_ids() > 0 && std::ranges::all_of(held.ids, is_authentic) &&
+         std::ranges::all_of(entry.list_open_orders(), [&](const StoredOrder* order) {
+           return !entry.is_live(*order) || held.contains(order->id) || is_new(actuator, order->id);
+         });
+}
+
 bool OrderQueue::may_have_lost_orders(SiteIndex site) const {
   return has_lost_commits_ &&
          std::any_of(actuators_.lower_bound({site, 0}), actuators_.upper_bound({site, UINT8_MAX}),

@@ -22,6 +22,7 @@
 #include "services/historian/orders/order_admission.h"
 #include "services/historian/orders/order_copy_index.h"
 #include "services/historian/orders/order_dispatcher.h"
+#include "services/historian/orders/order_records.h"
 #include "services/historian/orders/report_assembler.h"
 #include "services/historian/store/catalogue.h"
 #include "services/historian/store/record_store.h"
@@ -53,6 +54,9 @@ class OrderQueue {
   bool is_new(ActuatorId actuator, uint32_t id) const {
     return first_sent_times_ms_.contains({actuator, id});
   }
+  // Whether the PLC holds an order, and no record that the site's log has yet to bring can change which are
+  // live. That is so if each has its author from a copy, and is either held or new.
+  bool are_live_orders_settled(ActuatorId actuator);
   // Of the site's newest reports; see compute_order_digest. Empty if one names an order that is not stored.
   std::optional<uint32_t> compute_digest(SiteIndex site) const;
   // Whether the site has had orders, and the store has lost commits.
@@ -97,6 +101,8 @@ class OrderQueue {
   void handle_received_record(int64_t now_ms, SiteIndex site, const Record& logged_record);
   // For a record that is_order_record and is in `store`.
   void handle_stored_record(int64_t now_ms, SiteIndex site, const Record& record, RecordStore& store);
+  // For a kOrderCopy record of `gateway`, which may be held.
+  void handle_copy(int64_t now_ms, SiteIndex gateway, const Record& record, const RecordFinder& find_record);
   // Stops sending and copying each order from an earlier boot whose end may lie in a hole of the logs. That
   // is stored once its site `is_complete`.
   void retire_outdated_copies(int64_t now_ms, RecordStore& store,
@@ -145,7 +151,6 @@ class OrderQueue {
   // After each change of an order in `actuators_`.
   void save_order(const StoredOrder& order);
   void restore_order(int64_t now_ms, StoredOrder order);
-  void handle_copy(int64_t now_ms, SiteIndex gateway, const Record& record, RecordStore& store);
   void acknowledge_old_release(ActuatorId actuator, const Record& record);
   void handle_logged_order(int64_t now_ms, SiteIndex site, const Record& record, RecordStore& store);
   void handle_report(int64_t now_ms, ActuatorId actuator, const OrderReport& report);

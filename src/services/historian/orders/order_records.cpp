@@ -83,15 +83,20 @@ std::optional<StoredOrder> read_logged_order(SiteIndex site, const Record& recor
   return stored;
 }
 
-std::optional<StoredOrder> read_order_copy(SiteIndex gateway, const Record& record, RecordStore& store,
+RecordKey compute_copy_end_key(const Record& record) {
+  constexpr uint32_t kLastDetail = kFirstOrderCopyDetail + std::tuple_size_v<OrderCopy> - 1;
+  return {record.key.epoch, record.key.sequence + (kLastDetail - record.detail)};
+}
+
+std::optional<StoredOrder> read_order_copy(const Record& record, const RecordFinder& find_record,
                                            const SecretKey& copy_key) {
   OrderCopy words{};
-  if (record.detail != kFirstOrderCopyDetail + words.size() - 1) {
+  if (record.key != compute_copy_end_key(record)) {
     return std::nullopt;
   }
   for (uint32_t index = 0; index < words.size(); ++index) {
-    const std::optional<Record> part = store.find_record(
-        gateway, {record.key.epoch, record.key.sequence - static_cast<uint32_t>(words.size() - 1) + index});
+    const std::optional<Record> part = find_record(
+        {record.key.epoch, record.key.sequence - static_cast<uint32_t>(words.size() - 1) + index});
     words[index] = part ? part->amount : 0;
   }
   const std::optional<SignedOrder> copy = decode_order_copy(words);

@@ -261,13 +261,14 @@ void Archive::decode_item(int64_t now_ms, const ReceivedItem& item) {
   }
   SiteState& site = edit_site(header.origin);
   if (header.type == ItemType::kRecords) {
-    decode_records(now_ms, header.origin, reader);
+    decode_records(now_ms, header, reader);
   } else if (const Absence absence = read_absence(reader); reader.is_valid()) {
     site.log.add_absence(absence);
   }
 }
 
-void Archive::decode_records(int64_t now_ms, SiteIndex site, WireReader& reader) {
+void Archive::decode_records(int64_t now_ms, const ItemHeader& header, WireReader& reader) {
+  const SiteIndex site = header.origin;
   RecordBatchReader batch(reader);
   while (const std::optional<Record> record = batch.read_record()) {
     if (catch_up_.get_stage(site) != CatchUpStage::kComplete &&
@@ -276,6 +277,21 @@ void Archive::decode_records(int64_t now_ms, SiteIndex site, WireReader& reader)
     }
     sites_[site].log.add_record(*record);
     orders_.handle_received_record(now_ms, site, *record);
+    if (header.is_urgent && record->kind == RecordKind::kOrderCopy) {
+      sites_[site].urgent_copy_keys.insert(compute_copy_end_key(*record));
+    }
+  }
+}
+
+// An operator waits for these, which have passed their gateway's backlog.
+void Archive::handle_held_copies(int64_t now_ms, SiteIndex index) {
+  SiteState& site = sites_[index];
+  const auto find_record = [&](RecordKey key) { return site.log.find_record(key, store_); };
+  for (const RecordKey key : std::exchange(site.urgent_copy_keys, {})) {
+    const std::optional<Record> record = key > site.log.get_last_key() ? find_record(key) : std::nullopt;
+    if (record && record->kind == RecordKind::kOrderCopy) {
+      orders_.handle_copy(now_ms, index, *record, find_record);
+    }
   }
 }
 
@@ -320,6 +336,7 @@ void Archive::store_site(int64_t now_ms, SiteIndex index) {
   for (const Record& record : changes.order_records) {
     orders_.handle_stored_record(now_ms, index, record, store_);
   }
+  handle_held_copies(now_ms, index);
   catch_up_.update_site(now_ms, index, {site.log.get_last_key(), changes.has_changed_gaps});
   statuses_.update_log(now_ms, index, site.log.get_final_epoch(), site.log.is_complete());
   receipts_.update_site(now_ms, index, get_receipt_key(now_ms, index), std::exchange(site.progress, {}),

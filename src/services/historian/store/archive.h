@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <future>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -67,14 +68,16 @@ class Archive {
     SiteLog log;
     std::optional<UploadProgress> progress;  // From a status in the batch.
     bool is_changed = false;
-    std::vector<int64_t> fault_times_ms;  // Of each ledger, before this commit.
+    std::set<RecordKey> urgent_copy_keys;  // The last key of each copy of which the batch has an urgent part.
+    std::vector<int64_t> fault_times_ms;   // Of each ledger, before this commit.
   };
 
   void commit_items(int64_t now_ms, std::span<const ReceivedItem> items, const StatusBatch& statuses);
   SiteState& edit_site(SiteIndex index);
   void add_entry(int64_t now_ms, const ReceivedEntry& received);
   void decode_item(int64_t now_ms, const ReceivedItem& item);
-  void decode_records(int64_t now_ms, SiteIndex site, WireReader& reader);
+  void decode_records(int64_t now_ms, const ItemHeader& header, WireReader& reader);
+  void handle_held_copies(int64_t now_ms, SiteIndex index);
   RecordKey get_receipt_key(int64_t now_ms, SiteIndex site) const;
   void report_meter_steps(int64_t now_ms, SiteIndex index);
   void store_site(int64_t now_ms, SiteIndex index);
