@@ -20,15 +20,19 @@ export STORMMESH_GECKODRIVER ?= $(wildcard $(GECKODRIVER_PREFIX)/bin/geckodriver
 packages:
 	scripts/install_packages.sh scripts/packages.txt
 
-# The compiler optimises the simulator from a profile of one storm on a small generated city.
+# The compiler optimises the simulator from a profile of one storm on each of three small generated cities.
+# Hardly any site of a small standard city stores water, so the other two train the control law.
 # Status 1 is the audit's verdict, which is for the tests to check; the profile is complete either way.
 build/profile.stamp: $(shell find src cmake CMakeLists.txt -type f) | packages
 	$(CONFIGURE_FAST) -B build -DSTORMMESH_TESTS=OFF -DSTORMMESH_PROFILE=generate
 	$(BUILD) build stormmesh
 	rm -rf build/training
 	find build -name '*.gcda' -delete
-	build/bin/stormmesh generate --sites 400 --seed 1 --out build/training/city
-	build/bin/stormmesh run build/training/city/scenario.toml --threads 1 --out build/training/run >/dev/null || test $$? -eq 1
+	for family in standard lowland-town storage-town; do \
+	  build/bin/stormmesh generate --sites 300 --seed 1 --family $$family --out build/training/$$family || exit; \
+	  build/bin/stormmesh run build/training/$$family/scenario.toml --threads 1 --out build/training/$$family/run \
+	    >/dev/null || test $$? -eq 1 || exit; \
+	done
 	touch $@
 
 programs: build/profile.stamp

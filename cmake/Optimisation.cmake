@@ -1,5 +1,5 @@
 # The files of the simulator's inner loop are optimised across files and from a profile, which `make build`
-# records on a generated city. Results are the same without. journal/simulator-compiler.md has the gain.
+# records on generated cities. Results are the same without. journal/simulator-compiler.md has the gain.
 set(STORMMESH_PROFILE "" CACHE STRING "`generate` for programs that record a profile, `use` to apply it")
 
 # The remaining arguments are patterns of the layer's files. Each such file is compiled twice.
@@ -10,8 +10,9 @@ function(optimise_from_profile layer)
   elseif(STORMMESH_PROFILE STREQUAL use)
     # Code that the training run does not reach, such as that for faults, is still optimised for speed.
     # The loops here are a few iterations long, so the options that duplicate them only cost code size.
+    # The cost model vectorises only a loop that needs no scalar remainder, as over a rain map or a curve.
     set(options -flto -fprofile-use -fprofile-partial-training -Wno-missing-profile
-                -fno-tree-vectorize -fno-unroll-loops -fno-peel-loops -fno-tracer)
+                -fvect-cost-model=very-cheap -fno-unroll-loops -fno-peel-loops -fno-tracer)
     target_link_options(stormmesh_${layer} INTERFACE -flto=auto)
   endif()
   get_target_property(layer_directory stormmesh_${layer} SOURCE_DIR)
