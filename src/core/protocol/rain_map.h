@@ -71,11 +71,10 @@ class RainMap {
   }
 
   constexpr RainLevel find_max_level(RainZoneMask zones) const {
-    RainLevel level = kUnknownRain;
-    for (; zones != 0; zones &= zones - 1) {
-      level = std::max(level, get_level(std::countr_zero(zones)));
-    }
-    return level;
+    const auto words = std::bit_cast<std::array<uint64_t, 2>>(bytes_);
+    const std::array selected_words{words[0] & spread_to_nibbles(zones),
+                                    words[1] & spread_to_nibbles(zones >> 16)};
+    return std::bit_cast<RainMap>(selected_words).find_max_level();
   }
 
   // Of all zones. The compiler vectorises this.
@@ -89,15 +88,26 @@ class RainMap {
 
   // Whether a zone is higher than in `previous`, and at `min_level` or more.
   constexpr bool has_risen(const RainMap& previous, RainLevel min_level) const {
-    for (size_t zone = 0; zone < kRainZoneCount; ++zone) {
-      if (get_level(zone) >= min_level && get_level(zone) > previous.get_level(zone)) {
-        return true;
-      }
-    }
-    return false;
+    RainMap bound;
+    bound.bytes_.fill(0x11 * (std::max<RainLevel>(min_level, 1) - 1));
+    bound.merge(previous);
+    RainMap merged = bound;
+    merged.merge(*this);
+    return merged != bound;
   }
 
  private:
+  static_assert(std::endian::native == std::endian::little);
+
+  // Nibble i of the result is 0xF if bit i of `bits` is set, and otherwise 0.
+  static constexpr uint64_t spread_to_nibbles(uint16_t bits) {
+    uint64_t word = bits;
+    word = (word | word << 24) & 0x0000'00FF'0000'00FF;
+    word = (word | word << 12) & 0x000F'000F'000F'000F;
+    word = (word | word << 6) & 0x0303'0303'0303'0303;
+    return ((word | word << 3) & 0x1111'1111'1111'1111) * 0xF;
+  }
+
   std::array<uint8_t, kRainZoneCount / 2> bytes_{};
 };
 

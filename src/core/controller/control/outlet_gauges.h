@@ -2,12 +2,11 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
-#include <optional>
 #include <span>
 
 #include "core/controller/arena.h"
 #include "core/controller/safety/spike_filter.h"
+#include "core/controller/uninitialised_array.h"
 #include "core/protocol/site_config.h"
 
 namespace stormmesh {
@@ -15,7 +14,7 @@ namespace stormmesh {
 class OutletGauges {
  public:
   // Empty until a reading is replaced.
-  using Readings = std::optional<std::array<ActuatorReading, kMaxActuators>>;
+  using Readings = UninitialisedArray<ActuatorReading, kMaxActuators>;
 
   OutletGauges(const SiteConfig& config, Arena& arena)
       : filters_(arena.create_array<SpikeFilter>(config.actuators.size())) {
@@ -26,11 +25,13 @@ class OutletGauges {
   Sample remove_spikes(Sample sample, Readings& readings) {
     for (size_t index = 0; index < filters_.size(); ++index) {
       if (!filters_[index].check_reading(sample.actuators[index].downstream_depth_m)) [[unlikely]] {
-        if (!readings) {
-          std::ranges::copy(sample.actuators, readings.emplace().begin());
-          sample.actuators = std::span(*readings).first(sample.actuators.size());
+        if (readings.get_values().empty()) {
+          for (const ActuatorReading& reading : sample.actuators) {
+            readings.append(reading);
+          }
+          sample.actuators = readings.get_values();
         }
-        (*readings)[index].downstream_depth_m = filters_[index].get_accepted_m();
+        readings.get_values()[index].downstream_depth_m = filters_[index].get_accepted_m();
       }
     }
     return sample;

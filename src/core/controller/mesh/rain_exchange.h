@@ -27,6 +27,7 @@ class RainExchange {
     for (size_t index = 0; index < config.neighbours.size(); ++index) {
       branch_mask_ |= config.neighbours[index].reports_rain ? 1U << index : 0;
     }
+    branch_count_ = std::popcount(branch_mask_);
     branches_ = arena.create_array<Source>(get_source_count()).data();
   }
 
@@ -41,7 +42,7 @@ class RainExchange {
     if ((branch_mask_ & bit) == 0) {
       return false;
     }
-    return std::popcount(branch_mask_) > kMaxSourceCount
+    return branch_count_ > kMaxSourceCount
                ? merge_branch_map(now, built_at, map)
                : accept_subtree_map(now, built_at, map, branches_[std::popcount(branch_mask_ & (bit - 1))]);
   }
@@ -128,7 +129,7 @@ class RainExchange {
     }
   }
 
-  size_t get_source_count() const { return std::min(std::popcount(branch_mask_), kMaxSourceCount); }
+  size_t get_source_count() const { return std::min<int>(branch_count_, kMaxSourceCount); }
 
   RainMap make_subtree_map(Instant now) const {
     RainMap map;
@@ -144,6 +145,7 @@ class RainExchange {
   Source own_;
   Source* branches_ = nullptr;
   uint32_t branch_mask_ = 0;  // A bit for the neighbour of each.
+  uint8_t branch_count_ = 0;
   uint8_t zone_;
   RainLevel urgent_level_;
   bool has_parent_;

@@ -7,6 +7,7 @@
 #include "core/controller/control/demand.h"
 #include "core/controller/event_log/last_command.h"
 #include "core/controller/invariant.h"
+#include "core/controller/uninitialised_array.h"
 
 namespace stormmesh {
 namespace {
@@ -182,10 +183,11 @@ void CommandIssuer::report_trips(const Sample& sample, AlarmLog& alarms) {
 ActuatorStatus CommandIssuer::prepare_commands(const Proposal& proposal, const DecisionBasis& basis) {
   const Sample& sample = basis.sample;
   ActuatorStatus status{.has_taken_over = !actuators_.front().monitor.is_unknown_command_pending()};
-  std::array<Request, kMaxActuators> requests;
+  UninitialisedArray<Request, kMaxActuators> request_storage;
   for (size_t index = 0; index < sample.actuators.size(); ++index) {
-    requests[index] = make_request(index, proposal, basis);
+    request_storage.append(make_request(index, proposal, basis));
   }
+  const std::span<Request> requests = request_storage.get_values();
   has_delayed_watchdog_ &= basis.is_sticking;
   const bool replaces_watchdog = must_replace_watchdog(basis, requests);
   const ActuatorMask unresponsive = find_unresponsive_actuators(sample);
