@@ -3,6 +3,7 @@
 // handover_checker.h and refill_checker.h.
 
 #include <algorithm>
+#include <future>
 #include <vector>
 
 #include "simulation/audit/checkers.h"
@@ -24,8 +25,23 @@ constexpr double kMillilitresPerLitre = 1000;
 
 // What all threads share.
 struct GrantEvidence {
+  // Each is a serial pass over the runoff. With a thread for each, they run beside the rest of the
+  // constructor.
+  struct SpanSearches {
+    explicit SpanSearches(const AuditInput& input)
+        : policy(input.thread_count >= 4 ? std::launch::async : std::launch::deferred),
+          cloudbursts(std::async(policy, find_cloudburst_spans, input)),
+          draws(std::async(policy, find_draw_spans, input)),
+          forecasts(std::async(policy, find_forecast_spans, input)) {}
+
+    std::launch policy;
+    std::future<std::vector<std::vector<TimeSpan>>> cloudbursts;
+    std::future<std::vector<std::vector<TimeSpan>>> draws;
+    std::future<std::vector<std::vector<TimeSpan>>> forecasts;
+  };
+
   GrantEvidence(const AuditInput& input, std::vector<std::vector<TimeSpan>> site_operator_spans,
-                std::span<const std::vector<PermitChange>> site_permit_changes)
+                std::span<const std::vector<PermitChange>> site_permit_changes, SpanSearches searches)
       : manifest(input.manifest),
         permit_changes(site_permit_changes),
         offers(input.directories),
@@ -37,9 +53,9 @@ struct GrantEvidence {
         handovers(input.directories),
         permit_checker(input, site_operator_spans),
         operator_spans(std::move(site_operator_spans)),
-        cloudburst_spans(find_cloudburst_spans(input)),
-        draw_spans(find_draw_spans(input)),
-        forecast_spans(find_forecast_spans(input)),
+        cloudburst_spans(searches.cloudbursts.get()),
+        draw_spans(searches.draws.get()),
+        forecast_spans(searches.forecasts.get()),
         branches(manifest.sites.size()) {
     missing_leases.group_rows(read_evidence<MissingLeasesRow>(input.directories), manifest.sites.size(),
                               SiteRange{0, manifest.sites.size()});
@@ -462,7 +478,8 @@ PromiseReport make_report(const GrantFindings& result) {
 PromiseReport check_grants(const AuditInput& input, const std::optional<KnownOrders>& orders,
                            std::span<const std::vector<PermitChange>> permit_changes) {
   GrantFindings total;
-  const GrantEvidence evidence(input, find_operator_spans(input, orders, total.causes), permit_changes);
+  const GrantEvidence evidence(input, find_operator_spans(input, orders, total.causes), permit_changes,
+                               GrantEvidence::SpanSearches(input));
   check_overflow_shares(input.manifest, total.leases);
   for (const GrantFindings& part :
        check_site_ranges(input.manifest.sites.size(), input.thread_count,

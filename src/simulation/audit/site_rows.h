@@ -26,7 +26,9 @@ struct SiteRange {
 template <typename CheckRange>
 auto check_site_ranges(size_t site_count, size_t thread_count, const CheckRange& check_range) {
   constexpr size_t kMinRangeSize = 32;
-  WorkerPool pool(std::clamp<size_t>(site_count / kMinRangeSize, 1, thread_count));
+  // Each thread reads all rows to find its own, so more threads only compete for the memory.
+  constexpr size_t kMaxRangeCount = 16;
+  WorkerPool pool(std::clamp<size_t>(site_count / kMinRangeSize, 1, std::min(thread_count, kMaxRangeCount)));
   const size_t range_count = pool.get_thread_count();
   std::vector<std::invoke_result_t<CheckRange, SiteRange>> results(range_count);
   pool.run_on_each_thread([&](size_t index) {
