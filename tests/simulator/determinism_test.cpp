@@ -60,6 +60,19 @@ TEST(Determinism, TheThreadCountMayChangeDuringARun) {
   EXPECT_EQ(hash_results(specification), expected);
 }
 
+// With spare threads, the water moves while the sites exchange frames. A pause that starts with a decision
+// holds its commands back, and they leave in the middle of a period.
+TEST(Determinism, CommandsAfterAPauseReachAPlantOnThreadsOfItsOwn) {
+  std::string pauses;
+  for (int start_s = 1800; start_s < 7000; start_s += 60) {
+    pauses += format_fault("pause", start_s, 4.5, "fraction = 0.5");
+  }
+  RunSpecification specification{.scenario_tables = pauses, .site_count = 300, .duration_h = 2};
+  const auto expected = hash_results(specification);
+  specification.thread_counts_by_minute = {8, 16, 8, 3};
+  EXPECT_EQ(hash_results(specification), expected);
+}
+
 TEST(Determinism, ShortHopDelaysDoNotDependOnTheThreadCountEither) {
   for (const char* hop_delay_s : {"[0, 0]", "[0.3, 0.4]", "[6, 9]"}) {
     RunSpecification specification{

@@ -45,10 +45,13 @@ void SimulatedPlant::record_synced_key(SiteIndex site, RecordKey key) {
   journal_ ? journal_->record_synced_key(site, key) : plant_->record_synced_key(site, key);
 }
 
-void SimulatedPlant::advance(WorkerPool& pool) {
+void SimulatedPlant::move_water(WorkerPool& pool) {
   if (!is_finished()) {
     journal_ ? journal_->advance() : plant_->advance(&pool);
   }
+}
+
+void SimulatedPlant::start_next_period() {
   time_ms_ += kSamplePeriod.count();
   apply_faults();
 }

@@ -31,10 +31,15 @@ class SimulatedPlant {
   bool is_reachable() const { return is_reachable_; }
 
   // As in Plant. The functions that take a site or a position may run concurrently for different sites. The
-  // spans are valid until advance().
+  // spans are valid until move_water().
   void sample_sites(uint32_t begin, uint32_t end) { plant_->sample_sites(begin, end); }
   std::span<const float> get_depth_readings_m() const { return plant_->get_depth_readings_m(); }
   std::span<const int64_t> get_totaliser_sums_ml() const { return plant_->get_totaliser_sums_ml(); }
+  // Of the positions from `begin` up to `end`, which is greater.
+  std::span<const ActuatorReading> get_actuator_readings(uint32_t begin, uint32_t end) const {
+    const std::span<const ActuatorReading> last = plant_->get_sample_at(end - 1).actuators;
+    return {plant_->get_sample_at(begin).actuators.data(), last.data() + last.size()};
+  }
   Sample get_sample(uint32_t position) const {
     Sample sample = plant_->get_sample_at(position);
     sample.wall_time_ms += time_ms_ - sample.time_ms;
@@ -51,8 +56,10 @@ class SimulatedPlant {
   void record_synced_key(SiteIndex site, RecordKey key);
   RecordKey get_synced_key(SiteIndex site) const { return plant_->get_synced_key(site); }
 
-  // Moves the water to the end of the period, after its last command, and starts the next.
-  void advance(WorkerPool& pool);
+  // Moves the water to the end of the period, after its last command. Until start_next_period(), only
+  // get_time_ms() and is_reachable() may be called.
+  void move_water(WorkerPool& pool);
+  void start_next_period();
 
   void flush() { recorder_.flush(); }
   bool is_frame_due() const { return recorder_.is_frame_due(time_ms_); }

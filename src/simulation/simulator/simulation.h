@@ -7,13 +7,13 @@
 
 #include "model/city/city.h"
 #include "model/commissioning/commissioning.h"
-#include "platform/support/worker_pool.h"
 #include "simulation/harness/run_directory.h"
 #include "simulation/harness/run_options.h"
 #include "simulation/harness/summary.h"
 #include "simulation/harness/swmm_output.h"
 #include "simulation/simulator/external_rule.h"
 #include "simulation/simulator/simulated_plant.h"
+#include "simulation/simulator/simulation_threads.h"
 
 namespace stormmesh {
 
@@ -71,7 +71,7 @@ class Simulation {
   std::optional<RainRecord> rain_;  // Only in a resumable run.
   std::shared_ptr<const Commissioning> commissioning_;
   FaultSchedule schedule_;
-  WorkerPool pool_;
+  SimulationThreads threads_;
   std::optional<RunDirectory> directory_;
   std::optional<SimulatedPlant> plant_;
   std::optional<SwmmOutputWriter> swmm_output_;

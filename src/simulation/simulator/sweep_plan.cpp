@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "platform/support/sort_unique.h"
+
 namespace stormmesh {
 namespace {
 
@@ -36,6 +38,19 @@ std::vector<uint32_t> divide_sites(std::span<const SiteIndex> order, std::span<c
   return first_positions;
 }
 
+std::vector<int64_t> list_resume_times_ms(std::span<const SitePlan> sites) {
+  std::vector<int64_t> times_ms;
+  for (const SitePlan& site : sites) {
+    for (bool is_paused = false; const SiteFaultEvent& event : site.fault_events) {
+      if (std::exchange(is_paused, event.faults_after.is_paused) && !is_paused) {
+        times_ms.push_back(event.time_ms);
+      }
+    }
+  }
+  sort_unique(times_ms);
+  return times_ms;
+}
+
 }  // namespace
 
 std::vector<SiteIndex> order_depth_first(std::span<const SiteTopology> topology) {
@@ -66,6 +81,7 @@ SweepPlan::SweepPlan(const City& city, const Commissioning& commissioning, const
                      .fault_events = schedule.collect_site_events(site),
                      .link_faults = std::move(link_faults)});
   }
+  resume_times_ms = list_resume_times_ms(sites);
   const RadioConfig& radio = sites.front().radio.config;
   window_ms = choose_window_ms(radio);
   const bool is_divided = window_ms >= kMinDividedWindowMs && radio.access == RadioAccess::kSlots;

@@ -48,6 +48,7 @@ struct SweepPlan {
   std::vector<SiteIndex> order;
   std::vector<uint32_t> first_positions;  // Of each partition, and then the number of sites.
   std::vector<SitePlan> sites;            // By site.
+  std::vector<int64_t> resume_times_ms;   // At which the pause of some site ends. Ascending.
   std::vector<TimeInterval> wet_intervals;
   // Nothing sent in a window of this length affects any site within it.
   int64_t window_ms = 0;
