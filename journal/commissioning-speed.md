@@ -74,11 +74,12 @@ as valid, and so had no inflow. `restore_state` now also resets that, the transf
 | Hoboken with gates | 8 | 6.26 (6.10-6.79) | 2.05 (1.99-2.16) | 49; 7.7 |
 | generated, 24,000 sites | 16 | 35.8 (35.4-37.9) | 16.1 (15.8-16.2) | 355; 135 |
 
-These ran with windows of 3 steps. Commissioning alone takes 5.6 s on one thread and 1.3 s on 16. The peak memory rose from 101 to 109 MB for Lindmere,
+These ran with windows of 3 steps, and without the compiler's profile, which does not cover the plant. Commissioning alone takes 5.6 s on one thread and 1.3 s on 16. The peak memory rose from 101 to 109 MB for Lindmere,
 and from 863 to 945 MB at 24,000 sites. Four runs of four threads each on four busy cores took 6.4 s, against 14.6 s before and 3.5 s with one thread each.
 
-`storage.json` and the audit's manifest are byte-identical to the old program's for 54 cities that can be commissioned: Lindmere, generated ones of 60 to
-2,400 sites, twelve towns and the public models. So are 6 hours of `passive` on 50.
+`storage.json` and the audit's manifest are byte-identical to the old program's for 54 cities in up to 16 subdomains: Lindmere, generated ones of 60 to
+2,400 sites, twelve towns and the public models. So are those of 24,000 sites in 4, and 6 hours of `passive` on 50 inputs. The tests of subdomains in
+`tests/hydraulics/exactness_test.cpp` pass under ThreadSanitizer.
 
 ## What stands in the way
 
