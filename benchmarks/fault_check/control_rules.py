@@ -28,7 +28,8 @@ def check_excess(rule: str, site: str, excesses_lps: list[tuple[int, float]], fi
         duration_ms = 0 if start_ms == math.inf else end_ms - start_ms
         findings.check(rule, duration_ms <= CLOCK_TOLERANCE_MS, site, "exceeds by", excess_lps, "L/s from",
                        start_ms, "to", end_ms)
-        findings.add_note(f"excesses of a lease that lasted {duration_ms} ms", 0 < duration_ms)
+        if 0 < duration_ms < math.inf:
+            findings.add_note(f"excesses of a lease of up to {100 * math.ceil(duration_ms / 100)} ms")
 
 
 def list_changes_after_boot(changes: list[LeaseChange]) -> list[tuple[int, float, dict[str, float]]]:

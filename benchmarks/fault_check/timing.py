@@ -11,14 +11,15 @@ from .history import Event
 from .record import Key, Record, Row, parse_row
 
 SLOWEST_COUNT = 3
+MAX_START_DELAY_MS = 600_000
 # A boot has the date of its first sample, which is the start of a period of 5 s, by its own host's clock.
 BOOT_DATE_ERROR_MS = 6000
 
 
 def list_faults(record: Record) -> list[Event]:
-    """Each host reports every fault of the plan, and its own power losses."""
+    """Each host reports every fault of the plan, late if its power was off, and its own power losses."""
     faults = {(event["host"], event["time_ms"]) if event["index"] is None else event["index"]: event
-              for event in record.events["fault"]}
+              for event in sorted(record.events["fault"], key=lambda fault: -int(fault["start_ms"]))}
     return sorted(faults.values(), key=lambda fault: int(fault["start_ms"]))
 
 
@@ -72,7 +73,8 @@ def print_phases(record: Record) -> None:
     print_boot_delays("start", dict.fromkeys(record.get_site_names(), start_ms), boots)
     for fault in list_faults(record):
         starts = [start for start in record.events["start"] if start["machine"] in fault["machines"]
-                  and fault["start_ms"] <= start["time_ms"] <= fault["time_ms"] + 30_000]
+                  and start["action"] == fault["action"]
+                  and fault["start_ms"] <= start["time_ms"] <= fault["time_ms"] + MAX_START_DELAY_MS]
         minute = (fault["time_ms"] - record.origin_ms) / 60_000
         print_boot_delays(f"minute {minute:.0f}, {fault['action']}", {
             start["machine"]: start["time_ms"] for start in starts if start["machine"] not in record.stores},
