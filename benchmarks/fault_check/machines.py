@@ -83,7 +83,7 @@ class Machine:
 
     def save_image(self) -> None:
         self.send_signal(signal.SIGSTOP)
-        shutil.copytree(self.disk, self.image)
+        shutil.copytree(self.disk, self.image, symlinks=True)
         self.send_signal(signal.SIGCONT)
         sync_tree(self.image)
 
@@ -116,7 +116,9 @@ class HistorianMachine(Machine):
     def install_files(self) -> None:
         """The accounts are left out, since the manual says that they come from the historians."""
         shutil.copytree(self.run_directory / "deployment", self.disk / "deployment",
-                        ignore=shutil.ignore_patterns("root.key", "accounts.json*"))
+                        ignore=shutil.ignore_patterns("root.key", "accounts.json*", "sites"))
+        # Nothing writes these files, and a slow disk would take minutes to sync a copy of each.
+        (self.disk / "deployment/sites").symlink_to(self.run_directory / "deployment/sites")
         shutil.copy(self.disk / "deployment" / CONFIG_NAMES[self.index], self.disk / CONFIG_NAMES[0])
         peer_path = self.disk / "deployment" / CONFIG_NAMES[1 - self.index]
         peer_path.write_text(re.sub("(?m)^store = .*", f'store = "{self.disk}/remote/historian.sqlite"',
