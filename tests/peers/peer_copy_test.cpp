@@ -11,6 +11,8 @@
 #include "services/historian/backup/restore.h"
 #include "services/historian/integrity/checked_tables.h"
 #include "services/historian/replication/key_ranges.h"
+#include "services/historian/replication/peer_rows.h"
+#include "services/historian/server/historian_server.h"
 #include "services/historian/store/level_table.h"
 #include "services/historian/store/record_store.h"
 #include "store/test_stores.h"
@@ -127,6 +129,37 @@ class PeerCopyTest : public testing::TestWithParam<std::string> {
     start_historian(1);
   }
 
+  // The second historian as its program runs it.
+  HistorianServer make_second_server() {
+    return {{locations[1], catalogue, derive_historian_keys({}, catalogue.size()), {}, 1, {0}},
+            {},
+            [this] {
+              return HistorianOptions{.boot_id = ++boot_count,
+                                      .send_to_gateway = [](SiteIndex, std::span<const uint8_t>) {},
+                                      .replica_block_count = 0,
+                                      .send_to_peer =
+                                          [this](size_t index, std::span<const uint8_t> message) {
+                                            datagrams.emplace_back(
+                                                index, std::vector(message.begin(), message.end()));
+                                          }};
+            },
+            [](const std::runtime_error& /*error*/) { throw; }};
+  }
+
+  // Until nothing more happens at `now_ms`.
+  void run_server(HistorianServer& second_server) {
+    do {
+      second_server.advance(now_ms);
+      for (; !datagrams.empty(); datagrams.pop_front()) {
+        if (const auto& [index, bytes] = datagrams.front(); index == 0) {
+          historians[0].value().handle_peer_message(now_ms, 1, bytes);
+        } else {
+          second_server.handle_message(now_ms, get_historian_id(0), Channel::kPeers, bytes);
+        }
+      }
+    } while (second_server.get_next_timer_ms() <= now_ms);
+  }
+
   // A boot and then readings, with the gateway's site.
   void send_epoch(uint32_t epoch, uint32_t record_count, RecordKey previous_key) {
     for (uint32_t sequence = 1; sequence <= record_count; ++sequence) {
@@ -210,6 +243,39 @@ TEST_P(PeerCopyTest, OneCommitTakesABoundedPartOfALongHistory) {
   EXPECT_LT(historians[1].value().get_last_key(0).sequence, 150'000);
   run_ticks(4);
   EXPECT_EQ(historians[1].value().get_last_key(0).sequence, 200'000);
+}
+
+TEST_P(PeerCopyTest, AFullBatchDoesNotWaitForTheCommitPeriod) {
+  send_epoch(1, 200'000, {});
+  run_ticks(1);
+  HistorianServer second_server = make_second_server();
+  run_server(second_server);
+  EXPECT_GT(second_server.find_historian()->get_last_key(0).sequence, 100'000);
+}
+
+TEST_P(PeerCopyTest, AHistorianThatAGatewayHasDroppedAwaitsItsPeer) {
+  HistorianServer second_server = make_second_server();
+  for (int tick = 0; tick < 3; ++tick, now_ms += kSamplePeriod.count()) {
+    run_server(second_server);
+  }
+  ASSERT_EQ(query_store(1, "SELECT awaited_peer_bits FROM heartbeat"), 0);
+  for (const uint8_t tag : {kReportFrameTag, kDropNoticeTag}) {
+    second_server.handle_message(now_ms, 0, Channel::kBackhaul, std::array{tag});
+  }
+  second_server.advance(now_ms);
+  EXPECT_EQ(query_store(1, "SELECT awaited_peer_bits FROM heartbeat"), 1);
+}
+
+TEST_P(PeerCopyTest, AnAnswerWhoseKeyIsDamagedEndsNoPass) {
+  Database database(locations[0], StoreAccess::kReadWrite);
+  PeerRowCopier rows;
+  rows.restart_pass(now_ms, 1, database);
+  while (const std::optional<RowRequest> request = rows.take_due_request(now_ms, 1)) {
+    rows.handle_answer(
+        1, *request,
+        {.last_key = request->table_name == "level_rows" ? request->last_key : std::vector<int64_t>()});
+  }
+  EXPECT_TRUE(rows.has_open_pass(1));
 }
 
 TEST_P(PeerCopyTest, OneLongLogCrossesADistantLossyLinkInSecondsAndInOrder) {

@@ -57,7 +57,7 @@ constexpr int64_t kMaxRangeAnswerCount = 16;
 // The levels of a whole city may share one time, and a shorter range would probably be empty.
 constexpr int64_t kMinLevelRangeMs = 4000;
 // So that the arithmetic on a peer's key cannot overflow.
-constexpr int64_t kMaxSplitValue = INT64_MAX / 32;
+constexpr int64_t kMaxSplitValue = INT64_MAX / 64;
 
 enum class ValueType : uint8_t { kNull, kInteger, kNegativeInteger, kText, kReal };
 
@@ -133,7 +133,10 @@ std::optional<std::vector<int64_t>> find_split_key(const RowRequest& request, co
     return std::nullopt;
   }
   const std::vector<int64_t>& last_key = answer.last_key;
-  for (size_t column = 0; column < 2 && last_key[column] <= kMaxSplitValue; ++column) {
+  for (size_t column = 0; column < 2; ++column) {
+    if (request.last_key[column] < -kMaxSplitValue || last_key[column] > kMaxSplitValue) {
+      break;
+    }
     const int64_t step = last_key[column] - request.last_key[column];
     const int64_t min_size = std::max(kMaxRangeAnswerCount * step,
                                       column == 0 && kind == TableKind::kLevels ? kMinLevelRangeMs : 1);
@@ -293,8 +296,12 @@ void PeerRowCopier::handle_answer(size_t peer_index, const RowRequest& request, 
   if (cursor.last_key != request.last_key) {
     return;
   }
-  const bool has_rows = answer.last_key.size() == request.last_key.size() &&
-                        answer.last_key > request.last_key && answer.last_key[0] < request.end_value;
+  const bool has_rows = answer.last_key.size() == request.last_key.size();
+  // A damaged key proves no end. The range waits for the peer's next boot, which follows its repair.
+  if (has_rows && (answer.last_key <= request.last_key || answer.last_key[0] >= request.end_value)) {
+    cursor.is_requested = true;
+    return;
+  }
   if (has_rows) {
     cursor.last_key = answer.last_key;
     batches_.push_back({request.table_index, answer.rows});
