@@ -27,7 +27,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from link_proxy import HOST, PROXY_HOST, LinkConditions, LinkProxy
-from long_history import DAY_S, GAUGE_LINE, ROOT, wait_until
+from long_history import DAY_S, GAUGE_LINE, ROOT, read_cpu_s, wait_until
 
 HISTORIAN_PORTS = {"historian": 7400, "historian-2": 7399}
 FIRST_SITE_PORT, FIRST_PLC_PORT = 7401, 18000
@@ -215,7 +215,8 @@ class Benchmark(contextlib.ExitStack):
         self.programs = programs
         count_items, expected_count, unit = self.prepare_transfer(transfer)
         self.proxy.set_conditions(LinkConditions(*map(float, link.split(","))))
-        start_s = time.monotonic()
+        other_end = self.processes["historian-2" if self.has_peer else self.gateway]
+        start_s, other_start_cpu_s = time.monotonic(), read_cpu_s(other_end)
         self.start_historian()
         deadline_s = start_s + self.arguments.timeout_s
         while (count := count_items()) < expected_count and time.monotonic() < deadline_s:
@@ -225,7 +226,8 @@ class Benchmark(contextlib.ExitStack):
         median_ms, p99_ms = (1000 * delays_s[int(fraction * len(delays_s))] for fraction in (0.5, 0.99))
         print(f"| {transfer} | {link} | {programs} | {count:,} of {expected_count:,} {unit} | "
               f"{elapsed_s:.1f} | {count / elapsed_s:,.0f} | {counters.byte_count / 1e6:.1f} | "
-              f"{median_ms:.0f}, {p99_ms:.0f} | "
+              f"{read_cpu_s(self.processes['historian']):.1f}, "
+              f"{read_cpu_s(other_end) - other_start_cpu_s:.1f} | {median_ms:.0f}, {p99_ms:.0f} | "
               f"{counters.overflow_count / (counters.overflow_count + len(delays_s)):.1%} |", flush=True)
         self.stop_process("historian")
         self.proxy.set_conditions(LinkConditions())
@@ -245,8 +247,9 @@ def main() -> None:
     arguments = parser.parse_args()
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     proxy = LinkProxy([*HISTORIAN_PORTS.values(), FIRST_SITE_PORT])
-    print("| transfer | link | programs | done | s | per s | MB sent | queue: median, p99 ms | overflow |")
-    print("| --- | --- | --- | --- | ---: | ---: | ---: | ---: | ---: |")
+    print("| transfer | link | programs | done | s | per s | MB sent | CPU s: historian, other end | "
+          "queue ms: median, p99 | overflow |")
+    print("| --- | --- | --- | --- | ---: | ---: | ---: | ---: | ---: | ---: |")
     for has_peer, transfers in itertools.groupby(arguments.transfers, PEER_TRANSFERS.__contains__):
         with Benchmark(arguments, proxy, has_peer) as benchmark:
             benchmark.prepare_deployment()
