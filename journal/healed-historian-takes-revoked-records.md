@@ -8,16 +8,17 @@ It was a race between R6's retry and the historian's next question: the tester's
 **Cause.** The sites' messages were deferred only after a start, or a pause of the process itself.
 
 **Fix.** The trigger is now the first message after 3 s without one from any gateway, which covers a pause too. Peers do not count, because one on the same side of the partition has missed the revocation as well.
-Paths may also return one at a time. So after such a silence a gateway's own records are withheld until another witness has answered, as after a start.
+Paths may also return one at a time. So after such a silence a gateway's own records are withheld until another witness has answered, as after a start, but for at most 10 s.
 
 | option | verdict |
 | --- | --- |
 | Defer whenever one gateway returns from a silence | One lost answer is such a silence. With many gateways and a dead one, uploads would often wait a second. |
 | Withhold whenever no other witness has answered lately | Two lasting failures would hide the last gateway's site and the copies of orders in its log. |
-| Withhold after a silence only if two witnesses answered just before it (chosen) | The last survivor stays trusted across a short outage of the historian's network. |
+| Withhold after a silence without a limit, if two witnesses answered just before it | Built first. A tester showed that it was a regression: with a dead peer, and only one gateway back after 4 s, that gateway's lockouts were never confirmed. |
+| Withhold after every silence, for at most 10 s (chosen) | An order's command waits 15 s. A lockout matters more than a revoked gateway's records. |
 
 **Tests.** `RevocationSurveyTest`. The first three of its five tests fail if only a pause starts the deferral.
 
 **Cost.** With a dead gateway or peer, the first uploads after a partition wait up to a second.
 
-**Left open.** A historian that stays in contact with the revoked gateway, and with no witness that knows, still takes its records.
+**Left open.** A historian that has contact with the revoked gateway for 10 s, and with no witness that knows, still takes its records.

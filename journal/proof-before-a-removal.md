@@ -32,3 +32,5 @@ since it may only be paused. An SQLite file counts only if the historian's addre
 **Left open.** A level that reaches only the removed historian over 30 minutes after its date is behind both cursors, and is not copied from a running one.
 
 **Tests.** `tests/peers/test_historian_removal.py`.
+
+**A regression, found by a tester of this fix.** On PostgreSQL the comparison of two stores failed, because its query left one parameter without a type. So no stopped historian could be removed. `LevelThinning.AStoreIsComparedWithOneThatIsToBeRemoved` now runs it on both kinds of store.

@@ -31,7 +31,7 @@ class RevocationSurveyTest : public testing::Test {
   void receive_answer(EndpointId witness) {
     receive_message(witness);
     const std::vector<uint8_t> payload = encode_message(RevocationMessage{.is_answer = true});
-    EXPECT_FALSE(survey.handle_answer(now_us, {witness, Channel::kManagement, payload}, config));
+    EXPECT_FALSE(survey.handle_answer({witness, Channel::kManagement, payload}, config));
   }
 
   // Each of `witnesses` answers in every round.
@@ -68,17 +68,16 @@ TEST_F(RevocationSurveyTest, APeerOnTheSameSideOfThePartitionConfirmsNoUpload) {
 
 TEST_F(RevocationSurveyTest, AGatewayWhosePathReturnsFirstIsUnconfirmed) {
   run_for(60, {});
-  run_for(60, {0});
+  run_for(9, {0});
   EXPECT_FALSE(survey.is_deferring());
   EXPECT_THAT(survey.list_unconfirmed_gateways(config), ElementsAre(0));
   receive_answer(1);
   EXPECT_THAT(survey.list_unconfirmed_gateways(config), IsEmpty());
 }
 
-TEST_F(RevocationSurveyTest, TheLastSurvivingGatewayStaysConfirmedAcrossASilence) {
-  run_for(60, {0});
-  run_for(60, {});
-  run_for(2, {0});
+TEST_F(RevocationSurveyTest, TheOnlyGatewayThatReturnsIsConfirmedBeforeAnOrdersCommandGivesUp) {
+  run_for(4, {});
+  run_for(11, {0});
   EXPECT_FALSE(survey.is_deferring());
   EXPECT_THAT(survey.list_unconfirmed_gateways(config), IsEmpty());
 }

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "common/reported_backup.h"
+#include "services/historian/backup/history_merge.h"
 #include "services/historian/integrity/checked_tables.h"
 #include "services/historian/store/level_thinner.h"
 #include "store/test_stores.h"
@@ -103,6 +104,21 @@ TEST_P(LevelThinning, ABackupReplacesOneWithLevelsThatHaveBeenThinnedButNotOneWi
   run_sql(store.location, fmt::format("DELETE FROM level_rows WHERE time_ms < {}", 2 * kDayLengthMs));
   EXPECT_THAT([&] { back_up_and_report(store.location, path); },
               testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("`levels`")));
+}
+
+TEST_P(LevelThinning, AStoreIsComparedWithOneThatIsToBeRemoved) {
+  const std::filesystem::path path = directory.get_path() / "backup";
+  insert_days({1, 2, 3, 4});
+  back_up_and_report(store.location, path);
+  thin_levels(4);
+  const auto find_table = [&] {
+    Database removed(StoreLocation(path), StoreAccess::kReadOnly);
+    Database kept(store.location, StoreAccess::kReadOnly);
+    return find_uncopied_table(removed, kept);
+  };
+  EXPECT_EQ(find_table(), std::nullopt);
+  run_sql(store.location, fmt::format("DELETE FROM level_rows WHERE time_ms = {}", 4 * kDayLengthMs + kStepMs));
+  EXPECT_EQ(find_table(), "levels");
 }
 
 TEST_P(LevelThinning, TheHistorianThinsAfter45DaysWithLevelsAndKeepsItsRecords) {

@@ -249,7 +249,7 @@ class HistorianService {
           message, encode_message(ConfigLocation{config_path_.string().substr(0, kMaxLocationBytes),
                                                  get_key_generations(config).first}));
     } else if (message.channel == Channel::kManagement) {
-      if (std::optional<HistorianConfig> next = survey_.handle_answer(read_monotonic_us(), message, config)) {
+      if (std::optional<HistorianConfig> next = survey_.handle_answer(message, config)) {
         program_.impose_config(std::move(*next));
       }
       advance_survey();

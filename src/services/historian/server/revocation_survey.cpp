@@ -13,6 +13,8 @@ namespace {
 constexpr int64_t kIdleRoundPeriodUs = 2'000'000;
 // Above the period in which each gateway answers.
 constexpr int64_t kMinSilenceUs = 3'000'000;
+// The command of an order waits 15 s for a gateway's copy.
+constexpr int64_t kMaxWithholdingUs = 10'000'000;
 // The gateways send again what is dropped.
 constexpr size_t kMaxDeferredCount = 16'384;
 
@@ -51,12 +53,7 @@ void RevocationSurvey::record_message(int64_t now_us, EndpointId sender, const H
     next_round_us_ = now_us;
     recent_witnesses_.clear();
     // The paths may return one at a time, and that of a revoked gateway first.
-    const auto was_answering = [&](const auto& entry) {
-      return entry.second > last_gateway_us_ - kMinSilenceUs;
-    };
-    if (std::ranges::count_if(answer_times_us_, was_answering) > 1) {
-      answer_times_us_.clear();
-    }
+    silence_end_us_ = silence_end_us_.value_or(now_us);
   }
   if (config.sites[sender].catalogue.is_gateway) {
     last_gateway_us_ = now_us;
@@ -64,6 +61,9 @@ void RevocationSurvey::record_message(int64_t now_us, EndpointId sender, const H
 }
 
 void RevocationSurvey::advance(int64_t now_us, const HistorianConfig& config, LinkEndpoint& endpoint) {
+  if (silence_end_us_ && now_us - *silence_end_us_ >= kMaxWithholdingUs) {
+    silence_end_us_.reset();
+  }
   if (now_us < next_round_us_) {
     return;
   }
@@ -82,7 +82,7 @@ void RevocationSurvey::advance(int64_t now_us, const HistorianConfig& config, Li
   next_round_us_ = now_us + (is_deferring() ? kRoundPeriodUs : kIdleRoundPeriodUs);
 }
 
-std::optional<HistorianConfig> RevocationSurvey::handle_answer(int64_t now_us, const LinkMessage& answer,
+std::optional<HistorianConfig> RevocationSurvey::handle_answer(const LinkMessage& answer,
                                                                const HistorianConfig& config) {
   const std::optional<RevocationMessage> message = decode_message<RevocationMessage>(answer.payload);
   const std::vector<EndpointId> witnesses = list_witnesses(config);
@@ -104,7 +104,7 @@ std::optional<HistorianConfig> RevocationSurvey::handle_answer(int64_t now_us, c
     next_round_us_ = 0;  // The witness may have more than fit in one answer.
     return next;
   }
-  answer_times_us_[answer.peer] = now_us;
+  witnesses_.insert(answer.peer);
   recent_witnesses_.insert(answer.peer);
   if (std::ranges::all_of(witnesses, [&](EndpointId id) { return recent_witnesses_.contains(id); })) {
     round_count_ = kDeferringRoundCount;
@@ -130,13 +130,14 @@ void RevocationSurvey::release_messages(const HistorianConfig& config,
 
 std::vector<SiteIndex> RevocationSurvey::list_unconfirmed_gateways(const HistorianConfig& config) const {
   std::vector<SiteIndex> gateways;
-  if (answer_times_us_.size() > 1 || list_historian_indices(config.links).empty()) {
+  const std::set<EndpointId>& answered = silence_end_us_ ? recent_witnesses_ : witnesses_;
+  if (answered.size() > 1 || list_historian_indices(config.links).empty()) {
     return gateways;
   }
   const std::vector<EndpointId> witnesses = list_witnesses(config);
   for (const EndpointId id : witnesses) {
     if (witnesses.size() > 2 && id < config.sites.size() &&
-        answer_times_us_.size() == answer_times_us_.count(id)) {
+        answered.size() == answered.count(id)) {
       gateways.push_back(static_cast<SiteIndex>(id));
     }
   }

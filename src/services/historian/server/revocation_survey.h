@@ -3,11 +3,10 @@
 //
 // After a start, or a silence of all gateways as in a pause or a partition, what the sites send is deferred
 // until every witness has answered, or for about a second. A gateway stays unconfirmed until a witness other
-// than itself has answered.
+// than itself has answered. After a silence that lasts at most 10 s, so that lockouts are still confirmed.
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <optional>
 #include <set>
 #include <vector>
@@ -26,7 +25,7 @@ class RevocationSurvey {
   // Call it for every message, before is_deferring() decides on that one.
   void record_message(int64_t now_us, EndpointId sender, const HistorianConfig& config);
   // Returns `config` with the revocations that `answer` proves, or nullopt if it proves none.
-  std::optional<HistorianConfig> handle_answer(int64_t now_us, const LinkMessage& answer,
+  std::optional<HistorianConfig> handle_answer(const LinkMessage& answer,
                                                const HistorianConfig& config);
 
   bool is_deferring() const { return round_count_ < kDeferringRoundCount; }
@@ -51,9 +50,8 @@ class RevocationSurvey {
   int64_t last_gateway_us_ = 0;  // Of the last message from any gateway.
   int64_t next_round_us_ = 0;
   std::set<EndpointId> recent_witnesses_;  // Those that have answered since then.
-  // Of each witness's last answer. A silence discards them, unless all witnesses but one had failed before
-  // it.
-  std::map<EndpointId, int64_t> answer_times_us_;
+  std::set<EndpointId> witnesses_;  // And since the start.
+  std::optional<int64_t> silence_end_us_;  // While only `recent_witnesses_` confirm a gateway.
   std::vector<DeferredMessage> deferred_messages_;
 };
 

@@ -164,7 +164,8 @@ bool contains_levels(Database& whole, Database& part, std::span<const TimeRange>
   if (!has_levels(whole) && !has_levels(part)) {
     return true;
   }
-  Statement query(whole, fmt::format("SELECT {} FROM {}", kIsNewReading, kRowsInSecond));
+  // PostgreSQL needs a type for each parameter, also for one that is not used.
+  Statement query(whole, fmt::format("SELECT {}, CAST(?2 AS BIGINT) FROM {}", kIsNewReading, kRowsInSecond));
   Statement find_day(whole, "SELECT 1 FROM level_rows WHERE time_ms >= ? AND time_ms < ? LIMIT 1");
   const int64_t thinned_until_ms = read_thinned_until_ms(whole);
   bool has_all = true;
