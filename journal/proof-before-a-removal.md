@@ -30,7 +30,9 @@ since it may only be paused. An SQLite file counts only if the historian's addre
 - The comparison looks up each level, so it is slow on years of history. That has not been timed. Starting the historian avoids it.
 
 **Left open.** A level that reaches only the removed historian over 30 minutes after its date is behind both cursors, and is not copied from a running one.
+Nor is one that its fast clock has dated in the other's future: with 2 h, a tester lost 40% of an outage's levels (`removal_loses_levels_of_fast_clock.py`).
 
 **Tests.** `tests/peers/test_historian_removal.py`.
 
-**A regression, found by a tester of this fix.** On PostgreSQL the comparison of two stores failed, because its query left one parameter without a type. So no stopped historian could be removed. `LevelThinning.AStoreIsComparedWithOneThatIsToBeRemoved` now runs it on both kinds of store.
+**Two regressions, found by a tester of this fix.** A copy from before a partition passed the first check, so `apply` took the only working historian from the sites, and no lockout could be given. A copy now counts only while its peer answers (`PeerCopyTest.ACopyOfAPeerThatHasFallenSilentAllowsNoRemoval`).
+On PostgreSQL the comparison of two stores failed, because its query left one parameter without a type. So no stopped historian could be removed. `LevelThinning.AStoreIsComparedWithOneThatIsToBeRemoved` now runs it on both kinds of store.

@@ -471,6 +471,15 @@ TEST_P(PeerCopyTest, AStoreThatHasMissedLevelsIsCatchingUpUntilItsSilentPeerRetu
   EXPECT_EQ(query_store(1, "SELECT is_catching_up FROM heartbeat"), 0);
 }
 
+TEST_P(PeerCopyTest, ACopyOfAPeerThatHasFallenSilentAllowsNoRemoval) {
+  start_with_levels(100);
+  run_ticks(6);
+  ASSERT_NE(historians[1].value().list_copied_boot_ids()[0], 0);
+  loss = 1;
+  run_ticks(20);
+  EXPECT_EQ(historians[1].value().list_copied_boot_ids()[0], 0);
+}
+
 TEST_P(PeerCopyTest, LevelsThatAPeerRegainsFromABackupAreCopied) {
   start_with_levels(1000);
   const std::filesystem::path backup_path = directory.get_path() / "backup.sqlite";

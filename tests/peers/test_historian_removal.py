@@ -75,6 +75,16 @@ def test_a_running_historian_passes_on_its_last_level_before_it_is_removed(rig: 
     rig.send_order("lockout", "G_N3")
 
 
+def test_a_killed_historian_is_removed_while_the_other_runs(rig: Pilot) -> None:
+    rig.kill_program("historian-2")
+    # Without this, a status that was on its way could have reached only the killed one.
+    with open_store(rig, "historian") as first, open_store(rig, "historian-2") as second:
+        first.backup(second)
+        second.execute("UPDATE heartbeat SET is_catching_up = 0")
+    assert_removal(rig, *WAIT)
+    rig.send_order("lockout", "G_N3")
+
+
 def test_a_stopped_historian_with_the_only_copy_of_a_level_is_kept_until_it_runs(rig: Pilot) -> None:
     rig.kill_program("historian-2")
     add_late_level(rig)

@@ -117,7 +117,8 @@ TEST_P(LevelThinning, AStoreIsComparedWithOneThatIsToBeRemoved) {
     return find_uncopied_table(removed, kept);
   };
   EXPECT_EQ(find_table(), std::nullopt);
-  run_sql(store.location, fmt::format("DELETE FROM level_rows WHERE time_ms = {}", 4 * kDayLengthMs + kStepMs));
+  run_sql(store.location,
+          fmt::format("DELETE FROM level_rows WHERE time_ms = {}", 4 * kDayLengthMs + kStepMs));
   EXPECT_EQ(find_table(), "levels");
 }
 

@@ -139,7 +139,8 @@ class Historian {
   // See Replicator.
   bool has_complete_replicas() const;
   // By historian: its last known boot, if this store has all records and rows that the historian had at the
-  // start of that boot, and otherwise 0. The entry of this historian is its own `boot_id`.
+  // start of that boot and it still answers, and otherwise 0. The entry of this historian is its own
+  // `boot_id`.
   HistorianBootIds list_copied_boot_ids() const;
 
   // Call just before the destruction if the store will be opened again. That then waits for no reader.

@@ -342,7 +342,8 @@ HistorianBootIds PeerCopier::list_copied_boot_ids() const {
     const auto is_copied = [&](const PeerSite& site) {
       return site.copied && site.copied->boot_id == peer.boot_id;
     };
-    if (peer.has_current_rows && !rows_.has_rows() && std::ranges::all_of(peer.sites, is_copied)) {
+    if (!peer.is_silent() && peer.has_current_rows && !rows_.has_rows() &&
+        std::ranges::all_of(peer.sites, is_copied)) {
       boot_ids.at(peer.index) = peer.boot_id.value_or(0);
     }
   }

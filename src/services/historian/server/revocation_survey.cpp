@@ -136,8 +136,7 @@ std::vector<SiteIndex> RevocationSurvey::list_unconfirmed_gateways(const Histori
   }
   const std::vector<EndpointId> witnesses = list_witnesses(config);
   for (const EndpointId id : witnesses) {
-    if (witnesses.size() > 2 && id < config.sites.size() &&
-        answered.size() == answered.count(id)) {
+    if (witnesses.size() > 2 && id < config.sites.size() && answered.size() == answered.count(id)) {
       gateways.push_back(static_cast<SiteIndex>(id));
     }
   }

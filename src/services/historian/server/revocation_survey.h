@@ -25,8 +25,7 @@ class RevocationSurvey {
   // Call it for every message, before is_deferring() decides on that one.
   void record_message(int64_t now_us, EndpointId sender, const HistorianConfig& config);
   // Returns `config` with the revocations that `answer` proves, or nullopt if it proves none.
-  std::optional<HistorianConfig> handle_answer(const LinkMessage& answer,
-                                               const HistorianConfig& config);
+  std::optional<HistorianConfig> handle_answer(const LinkMessage& answer, const HistorianConfig& config);
 
   bool is_deferring() const { return round_count_ < kDeferringRoundCount; }
   void defer_message(const LinkMessage& message);
@@ -50,7 +49,7 @@ class RevocationSurvey {
   int64_t last_gateway_us_ = 0;  // Of the last message from any gateway.
   int64_t next_round_us_ = 0;
   std::set<EndpointId> recent_witnesses_;  // Those that have answered since then.
-  std::set<EndpointId> witnesses_;  // And since the start.
+  std::set<EndpointId> witnesses_;         // And since the start.
   std::optional<int64_t> silence_end_us_;  // While only `recent_witnesses_` confirm a gateway.
   std::vector<DeferredMessage> deferred_messages_;
 };
