@@ -1,0 +1,13 @@
+# The measured lead of a site's clock was too low by the transit of its statuses
+
+**Found by.** `StatusStampTest.P3AStepOfAClockWhileItsControllerIsDownIsMeasured`, after a change of the upload had shifted the
+radio's draws.
+
+**How it showed.** A clock that was 600 s ahead, 3 hops from its gateway, was stored as 570 s ahead. The test's tolerance is 30 s.
+
+**Cause.** The lead of a clock that is ahead was the status's date less its arrival. A status waits up to 10 s at each hop. The
+stamp, which counts those waits, served only to rule out a pause of the historian.
+
+**Fix.** Such a lead is taken from the stamp. A stamp has no tag, so it may add at most 120 s.
+
+**Test.** `StatusStampTest.P3ALeadDoesNotDependOnTheTransitOfTheStatuses`.
