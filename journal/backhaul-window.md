@@ -61,7 +61,8 @@ Old and new alternated three times, and each cell has the range. An old run was 
 | --- | --- | ---: | ---: |
 | read 29,746 blocks with 1.23 million records | 20 ms, 10% | 650 to 740 records/s; 1,588 s in one whole run | 6.9 to 10.1 s |
 | | 300 ms, 10% | 570 to 680 records/s | 22.7 to 23.7 s |
-| write the window, 11,511 blocks | 20 ms, 10% | 0 to 2 blocks/s | 11.7 to 13.6 s |
+| write the window, 11,511 blocks | 20 ms, 5% | 2,373 s in one whole run | 9.8 and 13.8 s, in two separate runs |
+| | 20 ms, 10% | 0 to 2 blocks/s | 11.7 to 13.6 s |
 | | 300 ms, 10% | 2 blocks/s | 15.5 to 19.1 s |
 | 1.94 million records of a peer, per second | none | 41,000 to 42,000 | 274,000 to 334,000 |
 | | 20 ms, none | 20,000 | 182,000 to 212,000 |
@@ -89,9 +90,14 @@ Each change's own gain, by leaving it out; two runs each, per second:
 | records, no delay | 233,000 to 255,000 | 38,000 | 128,000 to 142,000 |
 | records, 300 ms and 10% | 66,000 to 72,000 | 28,000 to 31,000 | 2,500 |
 | levels, no delay | 80,000 to 107,000 | 16,000 | 46,000 to 54,000 |
+| levels, 300 ms and 10%, one run | 11,800 | 9,100 | 63 |
 
 **What stands in the way.** With no delay, the historian that copies was computing for 6.1 of 8.6 s, and its peer for 3.3. One thread decrypts, decodes and stores, at 3 us a record on that loaded core; it was not profiled further.
+A read with no delay is bound in the same way: 3.4 and 4.2 s of computing in 4.7 and 4.5 s.
+A write with no delay takes 10.8 s with 1.6 s of computing. It waits for the commits, each of which appends a bounded number of blocks.
 At 300 ms a read takes twice the limit of the largest window. Its start and the window's growth from 32 are probably most of that, but they were not timed apart.
+
+A damaged key in a peer's answer at first counted as the end of its range, which would have called the copy complete. That range now waits for the peer's next boot (`PeerCopyTest.AnAnswerWhoseKeyIsDamagedEndsNoPass`).
 
 **Cost.** A transfer now fills its link, and adds about 0.3 s to the other datagrams. At 64 kbit/s its first 32 requests add 2 s. Behind a queue of only a few datagrams, a tenth to a third of them overflow while it lasts.
 A read asks for up to two windows beyond the replica's end. A copy buffers up to 18 MB.
