@@ -90,7 +90,7 @@ Each change's own gain, by leaving it out; two runs each, per second:
 | records, no delay | 233,000 to 255,000 | 38,000 | 128,000 to 142,000 |
 | records, 300 ms and 10% | 66,000 to 72,000 | 28,000 to 31,000 | 2,500 |
 | levels, no delay | 80,000 to 107,000 | 16,000 | 46,000 to 54,000 |
-| levels, 300 ms and 10%, one run | 11,800 | 9,100 | 63 |
+| levels, 300 ms and 10% | 11,800 to 13,900 | 9,100 to 9,600 | 63 to 69 |
 
 **What stands in the way.** With no delay, the historian that copies was computing for 6.1 of 8.6 s, and its peer for 3.3. One thread decrypts, decodes and stores, at 3 us a record on that loaded core; it was not profiled further.
 A read with no delay is bound in the same way: 3.4 and 4.2 s of computing in 4.7 and 4.5 s.
