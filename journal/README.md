@@ -126,6 +126,8 @@ overtaken starts with a status line that names its successor.
 - [one-bad-page](one-bad-page.md): No single bad page of a site's disk stops its log.
 - [room-for-record-kinds](room-for-record-kinds.md): Finding two more bits for record kinds without changing a stored byte.
 - [unverified-ends-and-rows](unverified-ends-and-rows.md): Showing what no program can verify, in place of calling it complete.
+- [backhaul-window](backhaul-window.md): One adaptive window for the replicas and the copy between historians.
+- [backlog-transfer](backlog-transfer.md): Sending a backlog at the speed of the links, and letting orders pass it.
 
 ## Decisions: Historian, backup and restore
 
@@ -136,6 +138,7 @@ overtaken starts with a status line that names its successor.
 - [historian-checksums](historian-checksums.md): Finding and repairing a flipped bit in a stored record.
 - [historian-backup](historian-backup.md): One backup format for both stores, a restore that merges, and failover.
 - [five-years-of-history](five-years-of-history.md): Start time, size and query time with five years of 2,400 sites.
+- [backup-and-restore-time](backup-and-restore-time.md): Where the time of `backup` and `restore` goes.
 
 ## Decisions: Meters and spill records
 
@@ -153,6 +156,7 @@ overtaken starts with a status line that names its successor.
 
 - [rollout](rollout.md): Changing shares site by site while water flows, in an order that never overbooks a pipe.
 - [pilot-guide](pilot-guide.md): Choosing a storm and a speed for the tutorial's rehearsal.
+- [proof-before-a-removal](proof-before-a-removal.md): A historian is removed only with a proof that the others have its history.
 
 ## Decisions: Control room, statuses and alarms
 
@@ -225,6 +229,7 @@ overtaken starts with a status line that names its successor.
 - [log-speed](log-speed.md) (partly replaced): Halving the cost of the log, the upload and the historian.
 - [historian-writer-thread](historian-writer-thread.md): Keeping the main thread from waiting for commits.
 - [baseline](baseline.md): The first version that ran end to end, and its figures.
+- [commissioning-speed](commissioning-speed.md): The trials run on subdomains that exchange halos.
 
 ## Decisions: Cluster
 
@@ -487,6 +492,11 @@ overtaken starts with a status line that names its successor.
 - [first-override-refused-after-a-pause](first-override-refused-after-a-pause.md): A pause of its controller made a site refuse an actuator's first override as locked out.
 - [unconfirmed-lockout-refused](unconfirmed-lockout-refused.md): `watch` refused lockouts while its accounts were unconfirmed.
 - [url-list-stopped-at-an-unconfirmed-watch](url-list-stopped-at-an-unconfirmed-watch.md): A list of URLs ended at a `watch` that reached no historian.
+- [bursts-of-lockouts-in-a-partition](bursts-of-lockouts-in-a-partition.md): Three lockouts and a release within seconds can leave one latched.
+- [lost-store-blocked-orders](lost-store-blocked-orders.md): After the loss of an old store, orders stopped for hours.
+- [outage-blocked-lockouts](outage-blocked-lockouts.md): After an outage in a storm, no lockout was confirmed for 10 to 20 minutes.
+- [replaced-override-called-unknown](replaced-override-called-unknown.md): The command of a replaced override ended with `unknown`, and the override then started.
+- [reused-account-name](reused-account-name.md): A new account could release the lockouts of a removed one with its name.
 
 ## Bugs: Site log and its delivery
 
@@ -512,6 +522,7 @@ overtaken starts with a status line that names its successor.
 - [ring-replay-delays-boot](ring-replay-delays-boot.md): Without its first record, a boot reads the whole ring once for each gate, so an outage of 48 s trips the site.
 - [unwritable-page](unwritable-page.md): A page that fails only writes stopped a site's log.
 - [unwritable-ring-page](unwritable-ring-page.md): One page of the ring that fails writes stops the site's log, control and lockouts permanently.
+- [replica-replies-to-two-historians](replica-replies-to-two-historians.md): A gateway sent the first historian every other historian's replica blocks.
 
 ## Bugs: Historian, backup and restore
 
@@ -562,6 +573,8 @@ overtaken starts with a status line that names its successor.
 - [removal-loses-levels](removal-loses-levels.md): `apply` removes a stopped historian that has the only levels of the other's downtime.
 - [restore-at-an-upgrade-revises-volumes](restore-at-an-upgrade-revises-volumes.md): `restore` over a store from before schema 8 revises booked volumes.
 - [frozen-postgres-backend](frozen-postgres-backend.md): A frozen PostgreSQL backend was awaited without a limit.
+- [mass-boot-syncs](mass-boot-syncs.md): A city's boot stopped the historian for a sync at each site.
+- [period-index-in-postgres](period-index-in-postgres.md): On PostgreSQL, the report of a period read the whole store.
 
 ## Bugs: Meters and spill records
 
@@ -623,6 +636,7 @@ overtaken starts with a status line that names its successor.
 - [delayed-response-read-as-a-stop](delayed-response-read-as-a-stop.md): A Modbus response that came a minute late made an interval unknown.
 - [weather-of-merged-spills](weather-of-merged-spills.md): The return dropped a dry-weather spill that spills.csv listed.
 - [false-lead-of-an-ended-boot](false-lead-of-an-ended-boot.md): A historian's wrong clock moved a spill for good.
+- [clock-lead-lacked-transit](clock-lead-lacked-transit.md): A clock's measured lead was too low by the transit of its statuses.
 
 ## Bugs: Deployment
 
@@ -650,6 +664,7 @@ overtaken starts with a status line that names its successor.
 - [watch-service-restarts](watch-service-restarts.md): The `watch` service stopped for good, and missed a renewed certificate.
 - [healed-historian-takes-revoked-records](healed-historian-takes-revoked-records.md): A historian that was cut off during `revoke` takes the revoked gateway's records.
 - [unwritable-historian-location](unwritable-historian-location.md): A `watch` that could not write `historian.location` exchanged no accounts.
+- [removal-during-an-outage](removal-during-an-outage.md): An account that was removed while the historian was down kept its access.
 
 ## Bugs: Control room, statuses and alarms
 
@@ -679,6 +694,7 @@ overtaken starts with a status line that names its successor.
 - [unconfirmed-accounts](unconfirmed-accounts.md): A `watch` without a historian trusted its accounts for ever.
 - [spill-after-a-held-spill](spill-after-a-held-spill.md): The spill after a held spill did not page.
 - [pending-consequence-pages](pending-consequence-pages.md): A consequence paged beside its cause.
+- [acknowledgements-in-each-read](acknowledgements-in-each-read.md): Each read of the dashboard loaded every acknowledgement.
 
 ## Bugs: Native plant and EPA SWMM
 

@@ -1,7 +1,7 @@
 # The state of every known bug
 
 The ids are those of `../shared/KNOWN_BUGS.md`, and those of the later finds TC, TL and TT, which have an entry each ([leads](leads-from-outside-tests.md)).
-VC, VO, VR and VS are the finds of the testers of the fixes, who also listed [weaker tests](tests-weakened-by-the-fixes.md).
+VC, VO, VR, VS and WB are the finds of the testers of the fixes, who also listed [weaker tests](tests-weakened-by-the-fixes.md).
 The [README](../README.md#known-issues) describes the open ones. "Script" means an expected failure in [open_bugs.csv](../tests/known_bugs/open_bugs.csv), which gives the test of each id.
 A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of them is.
 
@@ -9,20 +9,20 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | --- | --- | --- |
 | CL7, CL11, CL12, CN16, TT1 | open | script |
 | CL6, CL8, CN12, TC4, TC9 | open | script |
-| CN21, LM2, LM6, LM9, OR2, OR4, OR6, TC10 | open | script |
-| LH2, LH11, LM3, LM5, TT11 | open | script |
+| CN21, OR2, OR4, OR6, TC10 | open | script |
+| LH2, LH11, LM3, TT11 | open | script |
 | MP1, MP6, MT6, TT6, TT7 | open | script |
-| CN17, DB1, DB2, DB3, LM4, TL5, TL10 | open | script |
-| KL5, KL6, R2 | open | script |
+| CN17, DB1, DB2, DB3, TL5, TL10 | open | script |
+| KL5 | open | script |
 | LM8, MT7, TT5, TT9 | open | script |
 | VC3 | open | script; [old-disk-without-control-block](old-disk-without-control-block.md) |
 | VC6 | open | script; [loans-flood-a-long-shared-pipe](loans-flood-a-long-shared-pipe.md) |
-| VO4 | open | script; [healed-historian-takes-revoked-records](healed-historian-takes-revoked-records.md) |
-| VO5 | open | script; [unknown-override-starts-later](unknown-override-starts-later.md) |
-| VS2 | open | script; [removal-after-a-partition](removal-after-a-partition.md) |
-| VS3 | open | script; [offline-removal-of-the-newer-store](offline-removal-of-the-newer-store.md) |
-| VS5 | open | script; [removal-loses-levels](removal-loses-levels.md) |
-| VS4 | open | script; [restore-at-an-upgrade-revises-volumes](restore-at-an-upgrade-revises-volumes.md) |
+| VO4 | fixed | [healed-historian-takes-revoked-records](healed-historian-takes-revoked-records.md) |
+| VO5 | fixed | [unknown-override-starts-later](unknown-override-starts-later.md) |
+| VS2 | fixed | [removal-after-a-partition](removal-after-a-partition.md) |
+| VS3 | fixed | [offline-removal-of-the-newer-store](offline-removal-of-the-newer-store.md) |
+| VS5 | fixed | [removal-loses-levels](removal-loses-levels.md) |
+| VS4 | fixed | [restore-at-an-upgrade-revises-volumes](restore-at-an-upgrade-revises-volumes.md) |
 | CT4 | open | `test_known_harm` |
 | CT23 | open | `test_known_harm_of_an_island` |
 | CT10 | open | `throttled-tank-spills` |
@@ -43,10 +43,10 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | SI10 | open | `test_an_interrupted_run_of_a_release` |
 | CT6, CT7, CT8, CT14, CT17, CT18, CT19, CT20, CT26, CT27 | open | **no test** |
 | CT16, CT25, FD5, PF1, PF2, PF3, PF6, PF7, PF8 | open | **no test** |
-| OR1, OR3, OR5, OR9, OR10, OR11, OR12, OR13, OR14, OR15 | open | **no test** |
-| FD6, LH1, LH3, LH4, LH5, LH7, LH8, LH9, LH10, LH12, MP8 | open | **no test** |
+| OR1, OR3, OR5, OR9, OR10, OR11, OR12, OR13, OR15 | open | **no test** |
+| FD6, LH1, LH3, LH4, LH5, LH7, LH8, LH9, LH10, MP8 | open | **no test** |
 | FL2, MP3, MP4, MP5, MP7 | open | **no test** |
-| DB4, DB5, DB6, DB7, PG11, PG13, PG14, R7 | open | **no test** |
+| DB4, DB6, DB7, PG11, PG13, PG14, R7 | open | **no test** |
 | KL7, KL8, KL9, KL10, R6 | open | **no test** |
 | CU3, CU5, CU6, FD3, PG9, PG15, SI1, SI2, SI3, SI4, SI5, SI6, SI7, SI9, SI12 | open | **no test** |
 | CU4, FL3, FL4, FL5, FL6, FL7, FL8, MP9, PF9, SI11, WC2, WC3, WC4, WC5, WC6, WC7, WC8, WC10, WC15, WC16, WC17, WC18, WC19, WC20, WC21, WC23, WC24, WC25 | open | **no test** |
@@ -54,14 +54,14 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | FL1 | fixed | [chance-failures](chance-failures.md) |
 | LS1, LS2 | fixed | [slow-postgres-statement](slow-postgres-statement.md) |
 | MT12 | fixed | [removed-historian](removed-historian.md) |
-| LS3 | partly fixed | [removed-historian](removed-historian.md); left: VS2, VS3, VS5 |
+| LS3 | fixed for records | [removed-historian](removed-historian.md), [proof-before-a-removal](proof-before-a-removal.md); left: late levels, and WB1 (script) |
 | LM10 | fixed | [complete-by-timeout](complete-by-timeout.md) |
-| LS4 | partly fixed | [complete-by-timeout](complete-by-timeout.md); left: a historian that lacks only levels |
+| LS4 | fixed | [complete-by-timeout](complete-by-timeout.md); left: a first historian with an empty disk, empty replicas and no gap |
 | LS5 | fixed | [rebooting-gateway](rebooting-gateway.md) |
 | LS6 | partly fixed | [final-with-one-replica](final-with-one-replica.md); left: a single gateway |
 | MT4, LS7 | fixed | [one-list-of-tables](one-list-of-tables.md) |
 | TL6 | fixed | [peer-override-called-unknown](peer-override-called-unknown.md) |
-| CR1 | partly fixed | [peer-override-called-unknown](peer-override-called-unknown.md); left: VO5 |
+| CR1 | fixed | [peer-override-called-unknown](peer-override-called-unknown.md) |
 | CR2 | fixed | [replaced-override-took-effect](replaced-override-took-effect.md) |
 | CR3 | fixed | [cut-off-historian-refused-lockouts](cut-off-historian-refused-lockouts.md) |
 | CR4 | fixed | [released-lockout-latched-again](released-lockout-latched-again.md) |
@@ -128,11 +128,11 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | ST5, ST7, ST9 | fixed | [mixed-inputs-and-damaged-segments](mixed-inputs-and-damaged-segments.md) |
 | CT24 | fixed | [surge-into-a-siphon](surge-into-a-siphon.md) |
 | S1, CN1, MT2 | fixed | [rotation-cut-off-the-installed-watch](rotation-cut-off-the-installed-watch.md) |
-| KL1 | partly fixed | [missed-revocation](missed-revocation.md); left: VO4, and a historian that reaches no witness |
+| KL1 | partly fixed | [missed-revocation](missed-revocation.md); left: a historian that reaches no witness |
 | CN19 | fixed | [unconfirmed-accounts](unconfirmed-accounts.md) |
 | KL4 | partly fixed | [unconfirmed-accounts](unconfirmed-accounts.md); left: a restore revives removed accounts, and a new password keeps the tokens |
 | MT3 | fixed | [export-overwrote-the-last-period](export-overwrote-the-last-period.md) |
-| MT1 | partly fixed | [frozen-volumes-in-every-store](frozen-volumes-in-every-store.md); left: VS4 |
+| MT1 | fixed | [frozen-volumes-in-every-store](frozen-volumes-in-every-store.md) |
 | S7, R5 | fixed | [watch-service-restarts](watch-service-restarts.md); R5 has no test, and systemd was not run |
 | MT5 | manual corrected, code unchanged | [upgrade-order-for-overlapping-readings](upgrade-order-for-overlapping-readings.md) |
 | CL4 | fixed | [fifth-branch-of-rain](fifth-branch-of-rain.md) |
@@ -144,7 +144,7 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | VO1 | fixed | [unconfirmed-lockout-refused](unconfirmed-lockout-refused.md) |
 | VO2 | fixed | [unwritable-historian-location](unwritable-historian-location.md) |
 | VO3 | fixed | [url-list-stopped-at-an-unconfirmed-watch](url-list-stopped-at-an-unconfirmed-watch.md) |
-| VS1 | partly fixed | [frozen-postgres-backend](frozen-postgres-backend.md); left: a migration, a historian's scan, a command, and the opening of a store |
+| VS1 | fixed | [frozen-postgres-backend](frozen-postgres-backend.md); the wait grows with the database |
 | VR1 | fixed | [policies-cut-alike](policies-cut-alike.md) |
 | VR2 | fixed | [spill-after-a-held-spill](spill-after-a-held-spill.md) |
 | VR3 | fixed | [weather-of-merged-spills](weather-of-merged-spills.md) |
@@ -156,3 +156,14 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | TC8 | fixed | [clock-step-ends-revocation](clock-step-ends-revocation.md) |
 | TC14 | fixed | [boot-count-overflow](boot-count-overflow.md) |
 | TC13 | fixed | [ring-replay-delays-boot](ring-replay-delays-boot.md) |
+| LM2 | fixed | [outage-blocked-lockouts](outage-blocked-lockouts.md) |
+| LM9 | fixed | [lost-store-blocked-orders](lost-store-blocked-orders.md) |
+| LM6 | fixed | [mass-boot-syncs](mass-boot-syncs.md) |
+| LM5 | fixed | [period-index-in-postgres](period-index-in-postgres.md) |
+| LM4 | fixed | [acknowledgements-in-each-read](acknowledgements-in-each-read.md) |
+| R2 | partly fixed | [removal-during-an-outage](removal-during-an-outage.md); left: a command on another machine |
+| KL6 | partly fixed | [reused-account-name](reused-account-name.md); left: the limits in docs/logins.md |
+| LH12 | partly fixed | [backup-and-restore-time](backup-and-restore-time.md) |
+| OR14, DB5 | partly fixed | [five-years-of-history](five-years-of-history.md) |
+| a replaced override called `unknown` | partly fixed | [replaced-override-called-unknown](replaced-override-called-unknown.md); left: the page |
+| lockouts that outlast their release | open | [bursts-of-lockouts-in-a-partition](bursts-of-lockouts-in-a-partition.md) |

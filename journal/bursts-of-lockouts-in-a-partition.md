@@ -11,3 +11,5 @@
 | 720000020 | An override followed a release by 8 s while one historian was cut off, and the other then crashed. | The first still had it as `pending` 35 minutes later. |
 
 The first two leave an actuator locked, and none frees one. In both, two historians had probably each taken a lockout of that crew that the other did not know when the release chose its targets. That is read from the times, and not confirmed.
+
+`fault_search --historians --orders` had one more in 640 seeds: in 630002054 a lockout latched after its release, while one historian had no gateways and the other no peer.
