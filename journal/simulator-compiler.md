@@ -1,5 +1,7 @@
 # The simulator is built from a profile
 
+**Status.** [storm-main-loop](storm-main-loop.md) changed the training cities, and vectorises loops of a fixed length.
+
 ## Problem
 
 After the state had been packed (`simulator-memory.md`), a city of 240 sites, which fits the level 2 cache, cost as much for

@@ -65,7 +65,7 @@ a day on the same kind of machine, three rounds:
 
 The second pool is within the spread of the simplest variant, needs a barrier more, and cannot be used under faults, where a
 resumed site sends commands at any time. The overlap was deleted a second time. The historian's commits did move to a thread of
-their own (`log-speed.md`).
+their own (`log-speed.md`). A [third attempt](storm-main-loop.md) was kept, for threads that the sites cannot use.
 
 ## A busy machine
 
