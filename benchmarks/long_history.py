@@ -2,8 +2,9 @@
 """Times a deployment of Lindmere's 2,400 sites whose SQLite store holds years of history.
 
 `history_benchmark` writes the history: the storm `cells` every third day, 100 orders a day, and a restart of
-every site each month. Five years need 7 GB under --work. The controllers and `rehearse` then run in real time
-on one loopback address. A second run with the same --work reuses the store.
+every site each month. Five years need 7 GB under --work, and four times that for the backups. The controllers
+and `rehearse` then run in real time on one loopback address. A second run with the same --work reuses the
+store.
 """
 import argparse
 import contextlib
@@ -172,15 +173,28 @@ class Benchmark(contextlib.ExitStack):
                        for site in range(0, len(self.sites), 24))
         print(f"/api/events, worst of 100 sites: {1000 * events_s:.0f} ms", flush=True)
 
+    def measure_command(self, name: str, *arguments: object) -> None:
+        start_cpu_s = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
+        elapsed_s = measure_seconds(lambda: self.run_program(*arguments))
+        print_result(f"{name}: {elapsed_s:.1f} s",
+                     sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - start_cpu_s)
+
     def measure_reports(self) -> None:
         for age_days in (35, self.arguments.days - 35):
             month = f"{datetime.now(timezone.utc) - timedelta(age_days):%Y-%m}"
             for command in ("report", "export"):
-                arguments = [command, self.directory, "--month", month]
-                start_cpu_s = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
-                elapsed_s = measure_seconds(lambda: self.run_program(*arguments))
-                print_result(f"{command} of {month}: {elapsed_s:.1f} s",
-                             sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - start_cpu_s)
+                self.measure_command(f"{command} of {month}", command, self.directory, "--month", month)
+
+    def measure_backups(self) -> None:
+        backup_path, new_path = self.work / "backup.sqlite", self.work / "restored.sqlite"
+        self.start_historian()
+        for name in ("backup", "backup over an earlier one"):
+            self.measure_command(name, "backup", self.directory, backup_path)
+        self.close()
+        for name in ("restore to an empty disk", "restore over a store"):
+            self.measure_command(name, "restore", self.directory, backup_path, "--store", new_path)
+        for path in (backup_path, *self.work.glob(f"{new_path.name}*")):
+            path.unlink()
 
     def damage_early_record(self) -> None:
         """Damages an early record of the first river site, which has the longest replay, and reports it."""
@@ -229,6 +243,7 @@ class Benchmark(contextlib.ExitStack):
         print_pause("in `revoke` with a repair", revoke_and_repair)
         self.close()
         self.measure_reports()
+        self.measure_backups()
 
 
 def main() -> None:
