@@ -182,6 +182,22 @@ TEST(PostgresHistory, APeriodReadsOnlyItsRowsInAnyOrderOfInsertion) {
   }
 }
 
+TEST(PostgresHistory, APeriodStopsAtARowWhoseKindOrSiteIsOutOfRange) {
+  const PostgresServer server;
+  TestHistorian store{server.get_uri()};
+  commit_history(store, 8, 8);
+  store.historian.reset();
+  for (const char* assignment :
+       {"kind_id = kind_id # 64", "kind_id = ~kind_id", "site_id = site_id # 1024", "site_id = ~site_id"}) {
+    SCOPED_TRACE(assignment);
+    const std::string toggle_damage = fmt::format("UPDATE record_rows SET {} WHERE sequence = 5", assignment);
+    run_sql(store.location, toggle_damage);
+    EXPECT_THROW(read_period(store.location, {0, 6 * kReadingPeriodMs}), DamagedRecordError);
+    EXPECT_EQ(read_period(store.location, {0, 5 * kReadingPeriodMs}).size(), 8);
+    run_sql(store.location, toggle_damage);
+  }
+}
+
 class AlarmHistory : public StoreFixture {};
 
 STORMMESH_TEST_BOTH_STORES(AlarmHistory);

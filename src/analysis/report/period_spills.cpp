@@ -41,11 +41,16 @@ struct DatedRecord {
 void read_site_records(RecordDates& dates, const SpillTotal& total, SiteIndex site, TimeRange context,
                        std::vector<DatedRecord>& records) {
   const ptrdiff_t first_index = std::ssize(records);
-  for (const RecordKind kind : {RecordKind::kOverflow, RecordKind::kShutdown}) {
+  // Only a scan of all kinds meets a reading whose kind is damaged. Without any reading, `context` grows to
+  // the whole history, which is too long for that.
+  using Kinds = std::vector<std::optional<RecordKind>>;
+  for (const std::optional<RecordKind> kind :
+       total.has_reading ? Kinds{std::nullopt} : Kinds{RecordKind::kOverflow, RecordKind::kShutdown}) {
     const ptrdiff_t middle_index = std::ssize(records);
     dates.scan_records(site, kind, context, [&](const StoredRecord& stored, int64_t lead_ms) {
-      if (kind == RecordKind::kShutdown ||
-          std::ranges::count(total.totalisers, TotaliserId{site, stored.record.asset}) > 0) {
+      if (stored.record.kind == RecordKind::kShutdown ||
+          (stored.record.kind == RecordKind::kOverflow &&
+           std::ranges::count(total.totalisers, TotaliserId{site, stored.record.asset}) > 0)) {
         records.push_back({stored, lead_ms});
       }
     });

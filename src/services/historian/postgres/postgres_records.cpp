@@ -18,6 +18,16 @@ period.* FROM (SELECT site_id FROM sites WHERE {} ORDER BY 1) AS selected, LATER
   SELECT *, ctid FROM record_rows
   WHERE site_id = selected.site_id AND kind_id IN ({}) AND time_ms >= {} AND time_ms < {} OFFSET 0) AS period)sql";
 
+// The rows that kRowsInPeriod misses, since their kind or site is damaged beyond its range. The arguments are
+// the number of kinds, a condition, and the ends of the period. Each part is one probe of an index.
+constexpr const char* kRowsOutOfRange = R"sql(
+SELECT * FROM (
+  SELECT *, ctid FROM record_rows WHERE kind_id < 0
+  UNION ALL SELECT *, ctid FROM record_rows WHERE kind_id >= {}
+  UNION ALL SELECT *, ctid FROM record_rows WHERE site_id < 0
+  UNION ALL SELECT *, ctid FROM record_rows WHERE site_id > (SELECT max(site_id) FROM sites) OFFSET 0) AS damaged
+WHERE {} AND time_ms >= {} AND time_ms < {})sql";
+
 // COPY's binary format: a signature, no flags and no header extension; for each row its field count, and the
 // size and the bytes of each field; and a field count of -1. All numbers are big-endian.
 constexpr std::array<uint8_t, 19> kCopyHeader{'P', 'G', 'C', 'O', 'P', 'Y', '\n', 0xFF, '\r', '\n'};
@@ -207,6 +217,13 @@ WHERE site_id = $1 AND newest.kind_id = kind.kind_id ORDER BY epoch DESC, sequen
         fmt::format("SELECT {} WHERE {} ORDER BY {}{}.site_id, epoch, sequence", source, condition,
                     filter.is_by_arrival ? "time_ms, " : "", has_period ? "selected" : "record_rows"),
         handle_row);
+    if (has_period && !filter.kind) {
+      const bool has_all_sites = filter.first_site == 0 && filter.last_site == kNoSite;
+      session_.scan_query(fmt::format(kRowsOutOfRange, kMaxRecordKindCount,
+                                      has_all_sites ? condition : fmt::format("{} AND {}", sites, condition),
+                                      filter.period.from_ms, filter.period.to_ms),
+                          handle_row);
+    }
   }
 
   Session& session_;
