@@ -78,3 +78,19 @@ Loading only the current orders was rejected too, since an old order's copy from
 
 At loads over 150, plain commits were up to 2.2 s apart, before and after, while the historian used 1 s of CPU time in a minute. That is the shared disk or the scheduler, and was not traced.
 One run's figure for a repair was void: the benchmark wrote its report of damage just before the commit that deletes such reports. It now waits for two commits first.
+
+## A third pass (OR14, DB5)
+
+The store had a year of records and five years of orders, 182,500. Three cores of a machine at load averages of 80 to 150 ran it, without controllers.
+
+**An opening.** The thread that loads the orders had 63% of the CPU time, and so set the pause. A third of that verified rows which the main thread verifies too, and much of the rest missed the CPU's cache:
+rows come by id, and each went into the maps of another of a thousand actuators. It now verifies nothing, and its result is dropped if the main thread has repaired a row. It builds one actuator's maps at a time.
+Alternating, a start took 2.35, 2.11 and 2.25 s before, and 1.59, 1.57 and 1.50 s after; the CPU time fell from 2.9 to 2.2 s. The two changes were not timed singly, nor was `revoke` itself.
+An opening still grows with the orders. Handing them from one opening to the next was rejected: the old boot's objects hold state that a load resets, and a repair must read them again anyway.
+
+**Permits.** Each site's newest `permit` record takes 0.02 s for all 780 sites, if it is recent. For sites that have none, which a search for an absent kind stood in for, it took 2.4 to 2.9 s with four and a half years of records:
+each reads its unpacked rows from random pages, through a cache of 4 MB. That matches the stalls of up to 3 s in length, but those runs cannot be repeated to prove it. With the cache of a period's scan it takes 0.9 s.
+`SqliteHistory.TheSearchForEachSitesPermitReadsEachPageOnce` read 2.0 GB of a 12 MB file without that.
+
+**Viewers.** With 50 for a minute, the median was 1 ms, the p99 6 ms and the worst 12 ms, and commits were at most 1.02 s apart. So neither a stall nor the 2.2 s between commits showed, in one run.
+Each read still spends 0.1 s on one pass over all orders, for their counts by state and the lockouts without a release.
