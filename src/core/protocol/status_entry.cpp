@@ -1,5 +1,6 @@
 #include "core/protocol/status_entry.h"
 
+#include "core/protocol/status_frame.h"
 #include "core/protocol/upload_item.h"
 
 namespace stormmesh {
@@ -20,12 +21,13 @@ constexpr uint32_t kUnknownDepthBit = kGatewayDetourBit << 1;
 constexpr uint32_t kStampBit = kUnknownDepthBit << 1;
 constexpr uint32_t kUnobservedOutfallBit = kStampBit << 1;
 constexpr uint32_t kUnresolvedSpillBit = kUnobservedOutfallBit << 1;
+constexpr uint32_t kRedundantBit = kUnresolvedSpillBit << 1;
 // No liveness report has these flags. kStormBit is added if the actuator is locked out.
 constexpr uint32_t kHeldOrdersFlags = kLivenessBit | kProgressBit;
 // In the byte of an actuator's position.
 constexpr uint8_t kLeftToModelBit = 0x80;
 
-void write_status(WireWriter& writer, const Status& status, bool has_stamp) {
+void write_status(WireWriter& writer, const Status& status, uint32_t entry_flags) {
   const std::optional<UploadProgress>& progress = status.progress;
   const SpillDoubts doubts = status.condition.spill_doubts;
   const bool has_depth = status.depth_mm != kUnknownDepthMm;
@@ -34,7 +36,7 @@ void write_status(WireWriter& writer, const Status& status, bool has_stamp) {
       (progress ? kProgressBit : 0) | (progress && progress->needs_receipt ? kReceiptBit : 0) |
       (progress && progress->order_digest != 0 ? kDigestBit : 0) |
       (progress && progress->is_gateway_detour ? kGatewayDetourBit : 0) | (has_depth ? 0 : kUnknownDepthBit) |
-      (has_stamp ? kStampBit : 0) | (doubts.has_unobserved_outfall ? kUnobservedOutfallBit : 0) |
+      entry_flags | (doubts.has_unobserved_outfall ? kUnobservedOutfallBit : 0) |
       (doubts.has_unresolved_spill ? kUnresolvedSpillBit : 0) |
       uint32_t{status.condition.alarm_bits} << kAlarmShift);
   writer.write_varint(has_depth ? status.depth_mm : 0);
@@ -117,7 +119,8 @@ size_t encode_status_entry(const StatusEntry& entry, bool is_urgent, StatusEntry
   } else if (const auto* orders = std::get_if<HeldOrders>(&entry.body)) {
     write_held_orders(writer, *orders);
   } else {
-    write_status(writer, *std::get_if<Status>(&entry.body), entry.has_stamp);
+    write_status(writer, *std::get_if<Status>(&entry.body),
+                 (entry.has_stamp ? kStampBit : 0) | (entry.is_redundant ? kRedundantBit : 0));
   }
   buffer[0] = (writer.get_size() + kStatusTagSize + (entry.has_stamp ? kStatusStampSize : 0)) |
               (is_urgent ? kUrgentEntryBit : 0);
@@ -133,6 +136,24 @@ bool has_stamp(std::span<const uint8_t> entry) {
   return (reader.read_varint() & kStampBit) != 0;
 }
 
+bool is_essential_period(SiteIndex origin, int64_t time_ms) {
+  return (time_ms / kFastStatusPeriodMs + origin) % 3 == 0;
+}
+
+EntryPriority get_entry_priority(std::span<const uint8_t> entry) {
+  WireReader reader(entry.subspan(1));
+  const auto origin = reader.read<SiteIndex>();
+  const auto time_ms = static_cast<int64_t>(reader.read_varint(kMaxRecordTimeMs / kPeriodMs)) * kPeriodMs;
+  const uint32_t flags = reader.read_varint();
+  if ((flags & kRedundantBit) != 0) {
+    return EntryPriority::kRedundant;
+  }
+  if ((entry[0] & kUrgentEntryBit) != 0 || (flags & kLivenessBit) != 0) {
+    return EntryPriority::kRequired;
+  }
+  return is_essential_period(origin, time_ms) ? EntryPriority::kEssential : EntryPriority::kSurplus;
+}
+
 std::optional<StatusEntry> decode_status_entry(std::span<const uint8_t> bytes) {
   WireReader reader(bytes);
   reader.read<uint8_t>();
@@ -144,6 +165,7 @@ std::optional<StatusEntry> decode_status_entry(std::span<const uint8_t> bytes) {
     entry.body = LivenessReport{reader.read<SiteIndex>(), static_cast<uint32_t>(reader.read_varint())};
   } else {
     entry.has_stamp = (flags & kStampBit) != 0;
+    entry.is_redundant = (flags & kRedundantBit) != 0;
     read_status(reader, flags, *std::get_if<Status>(&entry.body));
   }
   return reader.is_valid() && reader.is_at_end() ? std::optional(entry) : std::nullopt;

@@ -89,13 +89,25 @@ struct StatusEntry {
   SiteIndex origin = kNoSite;
   int64_t time_ms = 0;  // On the origin's I/O clock. Encoding rounds it down to a multiple of kSamplePeriod.
   std::variant<Status, LivenessReport, HeldOrders> body;
-  bool has_stamp = false;  // Only for a status with progress, which names the epoch of its clock.
+  bool has_stamp = false;     // Only for a status with progress, which names the epoch of its clock.
+  bool is_redundant = false;  // A status that only insures against the loss of an earlier one.
 
   bool operator==(const StatusEntry&) const = default;
 };
 
 // Relays forward an urgent entry on receipt.
 inline constexpr uint8_t kUrgentEntryBit = 0x80;
+
+// What an overloaded relay drops first.
+enum class EntryPriority : uint8_t {
+  kRedundant,  // See StatusEntry::is_redundant.
+  kSurplus,    // A routine status outside its origin's essential period.
+  kEssential,  // Any other routine status.
+  kRequired,   // An urgent status, or any other kind of entry.
+};
+
+// True in one fast period of three. It is the same period at every relay, and it depends on the origin.
+bool is_essential_period(SiteIndex origin, int64_t time_ms);
 
 // Returns the size without the tag and the stamp, for which `buffer` has space left.
 size_t encode_status_entry(const StatusEntry& entry, bool is_urgent, StatusEntryBuffer& buffer);
@@ -104,6 +116,7 @@ std::optional<StatusEntry> decode_status_entry(std::span<const uint8_t> bytes);
 
 // `entry` is from take_status_entry, as below.
 bool has_stamp(std::span<const uint8_t> entry);
+EntryPriority get_entry_priority(std::span<const uint8_t> entry);
 // What the origin has tagged, and the tag.
 inline std::span<const uint8_t> remove_stamp(std::span<const uint8_t> entry) {
   return entry.first(entry.size() - (has_stamp(entry) ? kStatusStampSize : 0));

@@ -1,5 +1,6 @@
 // One hop of the status traffic, on the radio or the backhaul. A site sends numbered reports to its next hop,
-// each with the time until the next. Nothing is acknowledged: the next hop polls for what is overdue.
+// each with the time until the next. The next hop polls for what is overdue, or what it had no space for.
+// Only a busy sender asks for polls, as acknowledgements.
 #pragma once
 
 #include <cstdint>
@@ -39,7 +40,7 @@ struct [[gnu::packed]] ReportHeader {
   uint8_t epoch = 0;             // The low byte of the sender's.
   uint8_t sequence = 0;
   uint8_t newest_sequence = 0;
-  uint16_t next_report_s = 0;  // The sender transmits again within this time.
+  uint16_t next_report_s = 0;  // The sender transmits again within this time. 0 asks for a poll.
 
   // From a gateway to one of several historians: another has received uploads that this one lacks.
   bool is_receiver_behind() const { return next_hop != kNoSite; }

@@ -17,6 +17,9 @@ struct MonitorContext {
   ReportingMode mode;
 };
 
+// Polls go before reports. Those for busy senders, or of a busy relay, wait for this time to share a frame.
+constexpr int64_t align_poll_time_ms(int64_t time_ms) { return (time_ms + 999) / 1000 * 1000; }
+
 class ReportMonitor {
  public:
   ReportMonitor() = default;
@@ -27,8 +30,10 @@ class ReportMonitor {
   // kNoSite if the monitor is unused.
   SiteIndex get_site() const { return site_; }
 
-  // For a report that its sender built at `sent_ms`. Returns whether its entries are new.
-  bool handle_report(const MonitorContext& context, const ReportHeader& header, int64_t sent_ms);
+  // For a report that its sender built at `sent_ms`. Returns whether its entries are new. Unless the receiver
+  // `has_space` for them, the report stays missing.
+  bool handle_report(const MonitorContext& context, const ReportHeader& header, int64_t sent_ms,
+                     bool has_space = true);
   // Passes a new mode on.
   void expedite_poll(int64_t now_ms) { poll_ms_ = site_ == kNoSite ? poll_ms_ : now_ms; }
 
@@ -38,6 +43,8 @@ class ReportMonitor {
   std::optional<LivenessReport> take_liveness_report(int64_t now_ms, bool& is_urgent);
 
  private:
+  bool is_delayed_repeat(const ReportHeader& header, int64_t sent_ms) const;
+
   int64_t poll_ms_ = INT64_MAX;
   int64_t sent_ms_ = 0;  // Of the newest report.
   ReportBits missing_bits_ = 0;

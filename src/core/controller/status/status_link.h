@@ -48,17 +48,21 @@ class StatusLink {
 
  private:
   void handle_report(const ReportHeader& header, std::span<const uint8_t> entries, int64_t sent_ms);
-  void handle_polls(WireReader& reader, std::optional<SiteIndex> sender);
-  void follow_next_hop(ReportingMode mode);
+  bool admit_entries(std::span<const uint8_t> entries, EntryPriority min_priority);
+  void record_refusal();
+  EntryPriority get_min_priority() const;
+  void handle_polls(WireReader& reader, std::optional<SiteIndex> sender, int64_t waited_ms);
+  void follow_next_hop(ReportingMode mode, int64_t sent_ms);
   // The stamp of `entry`, if it has one, is its age at `sent_ms`.
   void add_entry(std::span<const uint8_t> entry, int64_t sent_ms);
   void report_liveness(ReportMonitor& monitor);
+  int64_t get_next_frame_ms() const;
   int64_t get_wave_time_ms(int64_t after_ms, int64_t period_ms) const;
   void schedule_report();
   void schedule_poll();
   void write_polls(WireWriter& writer);
   void write_report(WireWriter& writer);
-  void send_to_backhaul(std::span<uint8_t> report);
+  size_t send_to_backhaul(std::span<uint8_t> payload);
 
   MonitorContext context_;
   int64_t send_ms_ = INT64_MAX;      // Of a report outside the period.
@@ -67,17 +71,20 @@ class StatusLink {
   int64_t report_ms_ = INT64_MAX;    // Of the periodic report.
   int64_t poll_ms_ = INT64_MAX;      // The earliest of the monitors'.
   int64_t broadcast_ms_ = 0;         // The next report from then on also goes to the monitored sites.
-  int64_t next_hop_ms_ = 0;          // Of the last frame from the next hop.
+  int64_t next_hop_ms_ = 0;          // When the next hop built its newest frame.
+  int64_t refusal_ms_ = 0;           // Of the last report for which the queue had no space.
   std::span<ReportMonitor> monitors_;
   Platform& platform_;
   // The historian's stamp less this site's, or less if its poll was delayed. Above kStampMask if unknown.
   uint32_t historian_stamp_offset_ = UINT32_MAX;
+  int32_t congestion_length_ms_ = 0;  // For how long reports had been refused by then, up to a limit.
   SiteIndex site_;
   SiteIndex next_hop_ = kNoSite;
   AddressBits poller_bits_ = 0;  // The neighbours, other than the next hop, whose polls await an answer.
   uint8_t hop_count_ = 0;
   uint8_t epoch_;
   uint8_t repeat_count_ = 0;  // Of the newest report, once no other is due.
+  bool is_repeat_critical_ = false;
   bool is_resting_ = false;
   ReportQueue queue_;
 };

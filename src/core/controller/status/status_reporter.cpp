@@ -118,7 +118,9 @@ bool StatusReporter::handle_cycle(const Sample& sample, SiteCondition condition,
       (condition.mode == OperatingMode::kLockout && std::ranges::any_of(sample.actuators, holds_override));
   // A change that is undone within a period, as most fallbacks are, costs no status.
   const bool has_changed = condition != condition_ || next_hop != next_hop_;
-  const bool is_progress_due = now_ms >= progress_due_ms_;
+  // In the fast mode the periodic progress waits for a status that no relay drops.
+  const bool is_progress_due = now_ms >= progress_due_ms_ &&
+                               (mode.is_fast == 0 || has_new_digest_ || is_essential_period(site_, now_ms));
   const bool is_reading_due = is_fast && (!reports_on_change_ || is_awaited || !repeats_last_status(sample));
   const bool is_due =
       now_ms >= due_ms_ && (is_reading_due || has_changed || is_progress_due || progress_count_ > 0);
@@ -150,9 +152,10 @@ bool StatusReporter::handle_cycle(const Sample& sample, SiteCondition condition,
       progress_count_ -= progress_count_ > 0 ? 1 : 0;
       progress_due_ms_ = link.get_status_time_ms(now_ms, false);
     }
-    link.add_own_entry(
-        {site_, now_ms, status, status.progress.has_value()},
-        is_digest_due || has_new_run_state(sample) || has_new_alarm || is_answer || is_heartbeat, now_ms);
+    const bool has_news =
+        is_digest_due || has_new_run_state(sample) || has_new_alarm || is_first_answer || is_heartbeat;
+    link.add_own_entry({site_, now_ms, status, status.progress.has_value(), is_answer && !has_news},
+                       has_news || is_answer, now_ms);
     sent_ms_ = now_ms;
     depth_mm_ = status.depth_mm;
     position_percents_ = status.position_percents;

@@ -20,6 +20,8 @@ constexpr uint32_t kBootHashCount = 32'749;
 // The answers to one round have arrived by then. It doubles with each round, which bounds the traffic that a
 // relay can cause by withholding an answer.
 constexpr int64_t kFirstRoundTimeoutMs = 180'000;
+// Answers that queue on an overloaded link arrive at least this often. A new round would queue behind them.
+constexpr int64_t kMaxAnswerGapMs = 60'000;
 // Two clocks within 1,000 ppm diverge by 15 s in this time, which is half of the least lag that is corrected.
 constexpr int64_t kClockPeriodMs = 2 * int64_t{3'600'000};
 
@@ -186,15 +188,28 @@ void StatusCollector::accept_round(uint16_t round_hash) {
   }
 }
 
+void StatusCollector::record_answer(SiteIndex site) {
+  if (have_answered_[site]) {
+    return;
+  }
+  have_answered_[site] = true;
+  // An overloaded relay passes no routine status while answers queue.
+  if (context_.now_ms - std::exchange(last_answer_ms_, context_.now_ms) <= kMaxAnswerGapMs &&
+      batch_.fast_since_ms) {
+    batch_.fast_since_ms = context_.now_ms;
+  }
+}
+
 void StatusCollector::check_answer(SiteIndex site, std::optional<UploadProgress>& progress) {
   if (!progress) {
     // The site reports as usual, so its answers were lost, as in a relay that has crashed.
-    needs_round_ |= !have_answered_[site] && context_.now_ms >= round_ms_ + get_round_timeout_ms();
+    needs_round_ |= !have_answered_[site] && context_.now_ms >= std::max(round_ms_ + get_round_timeout_ms(),
+                                                                         last_answer_ms_ + kMaxAnswerGapMs);
   } else if (progress->historian_boot == context_.mode.historian_boot ||
              (round_index_ > 0 &&
               progress->historian_boot == hash_boot(options_.boot_id, round_index_ - 1)) ||
              std::ranges::count(peer_round_hashes_, progress->historian_boot) > 0) {
-    have_answered_[site] = true;
+    record_answer(site);
     unknown_round_ = unknown_round_ && unknown_round_->site == site ? std::nullopt : unknown_round_;
   } else {
     // Statuses from before the last round arrive until its timeout.

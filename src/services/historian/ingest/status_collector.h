@@ -41,7 +41,8 @@ struct StatusBatch {
   void remove_forged_entries(const HistorianKeys& keys);
 
   std::vector<ReceivedEntry> entries;
-  std::optional<int64_t> fast_since_ms;  // Empty in the slow mode.
+  // Since when statuses are due at the fast period. Empty in the slow mode.
+  std::optional<int64_t> fast_since_ms;
   // The entries that change nothing in the collector, so that the writer thread can verify them: ascending
   // indices into `entries`, and their bytes as received.
   std::vector<size_t> unverified_indices;
@@ -82,6 +83,7 @@ class StatusCollector {
   bool needs_fast_mode(const StatusEntry& entry) const;
   void handle_entry(std::span<const uint8_t> bytes);
   void accept_round(uint16_t round_hash);
+  void record_answer(SiteIndex site);
   void check_answer(SiteIndex site, std::optional<UploadProgress>& progress);
   int64_t get_round_timeout_ms() const;
   void report_liveness(ReportMonitor& monitor);
@@ -95,6 +97,7 @@ class StatusCollector {
   std::vector<std::optional<RouteVersion>> routes_;  // By site.
   std::vector<bool> have_answered_;                  // By site, in any round.
   std::vector<int64_t> detour_received_ms_;          // By site: the arrival of its last status from a detour.
+  int64_t last_answer_ms_ = 0;                       // Of a site that had not answered before.
   // The bounds of the start of the present round, which differ if it is a peer's.
   int64_t round_ms_;
   int64_t latest_round_ms_;
