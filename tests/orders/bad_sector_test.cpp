@@ -126,7 +126,8 @@ TEST_F(BadSector, ARecordThatStaysUnreadableBecomesAGapAndTheLaterOnesArrive) {
   log_unsent_records();
   const uint32_t lost_sequence = target.log->get_last_key().sequence - 5;
   target.disk.unreadable_offset = get_record_offset(lost_sequence);
-  network.run_for(2 * 3600);
+  expect_log_after(2 * 3600);
+  expect_complete_log();
   const std::vector<StoredRecord> records = network.read_records(kTarget);
   ASSERT_EQ(records.size(), target.log->get_last_key().sequence);
   for (const StoredRecord& stored : records) {
