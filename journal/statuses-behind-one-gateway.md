@@ -53,7 +53,25 @@ firmware's RAM. And no window lets this radio carry every status: a design has t
 | a window of 64 | Not built: 3 kB of RAM, and a new poll format. It is what stands between the measured rate and the radio's. |
 | unnumbered reports for the dropped statuses | Not built. With one spare buffer they would raise the delivered share from 42% to about 48% (estimated). |
 
-RESULTS
+## Results
+
+`status_benchmark`, the storm `cells` at 15 to 30% loss, seed 1. "Generated" is `generate --sites 2400 --seed 1`. Times are in seconds.
+
+| | generated, one gateway: before | after | Lindmere, its own gateways: before | after |
+| --- | ---: | ---: | ---: | ---: |
+| from the historian's restart to the answer: median, worst | 230, over 3,500 | 180, 340 | 70, 130 | 60, 140 |
+| to the last complete site | over 3,500 | 340 | 430 | 140 |
+| healthy sites shown as silent | 66 | 0 | 0 | 0 |
+| from a crash to `down`, 39 crashes: median, worst | 138, 195 | 131, 189 | 106, 147 | 109, 151 |
+| age of the newest status: median, p99, worst | 140, 395, 910 | 185, 370, 605 | 90, 165, 285 | 90, 170, 275 |
+
+The later runs include the faster upload of logs, which explains Lindmere's shorter time to complete. Four runs just before the polls shared
+frames, on that city and on Lindmere with one gateway, had their last answer after 360 to 390 s, no silent site, and worst crashes of 191 to 227 s.
+
+**Cost.** Behind an overloaded link the median status is 45 s older, since the earlier code sent more of them and recovered none. With
+900 sites behind one gateway it is 10 s older. A refused sender repeats its window at up to three frames a second; control frames go first.
+
+**Still open.** In `TestNetwork`, which loses 27% and delays some duplicates by 30 s, 1,100 sites behind one link need 12 minutes.
 
 ## Old and new programs together
 
