@@ -68,6 +68,8 @@ firmware's RAM. And no window lets this radio carry every status: a design has t
 The later runs include the faster upload of logs, which explains Lindmere's shorter time to complete. Four runs just before the polls shared
 frames, on that city and on Lindmere with one gateway, had their last answer after 360 to 390 s, no silent site, and worst crashes of 191 to 227 s.
 
+On real processes, `one_gateway_loses_statuses` (1,600 sites, no loss) is complete after 201 s.
+
 **Cost.** Behind an overloaded link the median status is 45 s older, since the earlier code sent more of them and recovered none. With
 900 sites behind one gateway it is 10 s older. A refused sender repeats its window at up to three frames a second; control frames go first.
 
