@@ -18,4 +18,7 @@ If the new historian has opened the store first, the volume stays.
 **Fix.** `merge_unlisted_volumes` does that for the sites in the source's `unlisted_frozen_sites`, in a restore and in a move. It costs one read of those sites' logs for each of their meters.
 A site with a damaged record, or a store with a damaged total, gets today's volumes, since the booked ones no longer add up to an intact total.
 
+**A regression.** A tester found that one damaged record then stopped a move from PostgreSQL for good: the exception passed through a scan, which closed the connection.
+A scan now closes only its cursor when its caller throws. `StoreMove.ADamagedRecordOfASiteWithUnlistedVolumesCostsOnlyItself` covers that.
+
 **Test.** `Backup.P3AVolumeThatAnEarlierReleaseBookedAfterItSurvivesARestoreAndAMove`, on both stores. With the programs of 839d36b, the tester's script now has 1,512 m3 before and after.

@@ -111,6 +111,17 @@ TEST_F(StoreMove, ADamagedRowInPostgresCostsOnlyItself) {
   EXPECT_EQ(query_integer(target, "SELECT count(*) FROM levels"), 2);
 }
 
+TEST_F(StoreMove, ADamagedRecordOfASiteWithUnlistedVolumesCostsOnlyItself) {
+  const PostgresServer server;
+  TestHistorian{server.get_uri()}.commit_readings(1, 6);
+  run_sql(
+      server.get_uri(),
+      "INSERT INTO unlisted_frozen_sites VALUES(0); UPDATE record_rows SET amount = 64 WHERE sequence = 2");
+  std::vector<std::string> warnings;
+  EXPECT_TRUE(carry_over_history(server.get_uri(), new_path, settings.catalogue, settings.keys, warnings));
+  EXPECT_EQ(read_all_records(new_path).size(), 6);
+}
+
 TEST_F(StoreMove, ItCopiesNoRowWhoseEndHasBeenZeroed) {
   {
     Database database(old_path, StoreAccess::kReadWrite);

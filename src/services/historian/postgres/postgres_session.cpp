@@ -174,6 +174,7 @@ void Session::scan_query(const std::string& sql, const RowHandler& handle_row) {
   const bool needs_transaction = !is_in_transaction();
   execute(fmt::format("{} DECLARE scan BINARY NO SCROLL CURSOR FOR {}",
                       needs_transaction ? "BEGIN READ ONLY;" : "", sql));
+  const auto end_scan = [&] { execute(needs_transaction ? "COMMIT" : "CLOSE scan"); };
   try {
     for (int row_count = kFetchRowCount; row_count == kFetchRowCount;) {
       is_fetching_ = true;
@@ -185,10 +186,13 @@ void Session::scan_query(const std::string& sql, const RowHandler& handle_row) {
       }
     }
   } catch (...) {
-    close();
+    // The caller may go on after an exception of `handle_row`, such as that for a damaged row.
+    if (handle_) {
+      end_scan();
+    }
     throw;
   }
-  execute(needs_transaction ? "COMMIT" : "CLOSE scan");
+  end_scan();
 }
 
 void Session::queue_statement(const std::string& sql, std::span<const Parameter> parameters) {
