@@ -230,6 +230,7 @@ overtaken starts with a status line that names its successor.
 - [historian-writer-thread](historian-writer-thread.md): Keeping the main thread from waiting for commits.
 - [baseline](baseline.md): The first version that ran end to end, and its figures.
 - [commissioning-speed](commissioning-speed.md): The trials run on subdomains that exchange halos.
+- [storm-main-loop](storm-main-loop.md): Where one storm's time goes, and why its targets are missed.
 
 ## Decisions: Cluster
 

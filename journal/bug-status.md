@@ -56,7 +56,7 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | MT12 | fixed | [removed-historian](removed-historian.md) |
 | LS3 | fixed for records | [removed-historian](removed-historian.md), [proof-before-a-removal](proof-before-a-removal.md); left: late levels, and WB1 (script) |
 | LM10 | fixed | [complete-by-timeout](complete-by-timeout.md) |
-| LS4 | fixed | [complete-by-timeout](complete-by-timeout.md); left: a first historian with an empty disk, empty replicas and no gap |
+| LS4 | partly fixed | [complete-by-timeout](complete-by-timeout.md); left: a historian that lacks only levels (script) |
 | LS5 | fixed | [rebooting-gateway](rebooting-gateway.md) |
 | LS6 | partly fixed | [final-with-one-replica](final-with-one-replica.md); left: a single gateway |
 | MT4, LS7 | fixed | [one-list-of-tables](one-list-of-tables.md) |

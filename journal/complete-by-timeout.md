@@ -30,10 +30,12 @@ Beside a peer that had been silent since the boot, the historian left `catching_
 | wait only if a gateway's drop notice shows that the peer ran meanwhile | a gateway forgets that at its reboot, and in dry weather it takes an hour to drop anyone |
 | do not wait if the peer was already silent before the outage | it may have run in between |
 | wait after any restart | a restart for `apply` or an upgrade loses nothing |
-| wait if the stored heartbeat is over 60 s from the boot, or a gateway has dropped this historian | chosen. A shorter outage misses at most one status of each site, which the boot's status round replaces. |
+| wait if the stored heartbeat is over 60 s from the boot, or a gateway has dropped this historian | built, and undone. A shorter outage misses at most one status of each site, which the boot's status round replaces. |
 
-The evidence is stored in the transaction that renews the heartbeat, so a second restart keeps it. `PeerCopyTest.AStoreThatHasMissedLevelsIsCatchingUpUntilItsSilentPeerReturns` fails without the fix.
+A tester showed that this attempt was worse than the bug:
 
-**Cost.** If both historians go down and only one returns, it shows `catching_up` and `missing_history` until the other is replaced or removed, although that one has nothing more. It takes orders meanwhile.
+- Readers rank a store that is catching up below one that is cut off. After a reboot of the only historian with contact, every `watch` read the cut-off one's store, and a spill raised no alarm.
+- With three historians and one dead, the first could stay `catching_up` for ever, if the second was still starting at its first answer.
+- It was incomplete. A historian that is restarted inside a partition has no downtime and forgets that it was dropped, so it showed `running` with 24 of 117 levels.
 
-**Left open.** The first historian with an empty disk, empty replicas and no gap in any log cannot tell an old deployment from a new one, and does not wait.
+**Left open.** A store that lacks only levels, beside a silent peer, leaves the phase (`restart_in_partition_hides_missing_levels.py`). A next attempt should raise `missing_history` without the phase, which also decides what readers use.

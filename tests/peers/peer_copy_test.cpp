@@ -32,7 +32,7 @@ class PeerCopyTest : public testing::TestWithParam<std::string> {
     start_historian(0);
   }
 
-  void start_historian(size_t index, bool was_dropped = false) {
+  void start_historian(size_t index) {
     historians[index].emplace(
         locations[index], catalogue,
         HistorianOptions{
@@ -46,7 +46,6 @@ class PeerCopyTest : public testing::TestWithParam<std::string> {
                   }
                 },
             .boot_ms = now_ms,
-            .was_dropped = was_dropped,
             .replica_block_count = 0,
             .historian_index = index,
             .peer_indices = {1 - index},
@@ -443,31 +442,6 @@ TEST_P(PeerCopyTest, ARefillThatASilentPeerInterruptsIsCatchingUpAcrossBoots) {
   historians[0].reset();
   start_historian(1);
   run_ticks(30);
-  EXPECT_EQ(query_store(1, "SELECT is_catching_up FROM heartbeat"), 0);
-}
-
-TEST_P(PeerCopyTest, AStoreThatHasMissedLevelsIsCatchingUpUntilItsSilentPeerReturns) {
-  start_with_levels(100);
-  run_ticks(6);
-  int64_t expected_count = 100;
-  // An outage of the second historian, and then a partition in which it keeps running.
-  for (const bool was_dropped : {false, true}) {
-    ASSERT_EQ(query_store(1, "SELECT is_catching_up FROM heartbeat"), 0);
-    loss = 1;
-    if (!was_dropped) {
-      historians[1].reset();
-    }
-    run_ticks(20);
-    run_sql(locations[0],
-            fmt::format("INSERT INTO level_rows VALUES(2, {}, -1, 300, NULL, 0)", now_ms).c_str());
-    start_historian(1, was_dropped);
-    start_historian(1);
-    run_ticks(30);
-    EXPECT_EQ(query_store(1, "SELECT is_catching_up FROM heartbeat"), 1) << was_dropped;
-    loss = 0;
-    run_ticks(6);
-    EXPECT_EQ(query_store(1, "SELECT count(*) FROM level_rows"), ++expected_count);
-  }
   EXPECT_EQ(query_store(1, "SELECT is_catching_up FROM heartbeat"), 0);
 }
 

@@ -9,8 +9,7 @@ from pathlib import Path
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 from deployment.conftest import HOST, TIMEOUT_S, Pilot, pilot, replace_text, wait_until  # noqa: E402, F401
 from login_client import Client, run_command, start_watch  # noqa: E402
-from peers.test_several_historians import (add_historian, query_store, start_historian,  # noqa: E402
-                                           wait_until_caught_up)
+from peers.test_several_historians import add_historian, start_historian, wait_until_caught_up  # noqa: E402
 
 
 def commission_with_tokens(rig: Pilot, *names: str) -> list[str]:
@@ -68,11 +67,8 @@ def test_a_watch_that_missed_two_rotations_reaches_both_historians(pilot: Pilot)
     # Only the file of the dead historian is on this machine.
     assert (installed_copy / "historian.location").read_text() == str(pilot.deployment / "historian.toml")
     pilot.kill_program("historian")
-    [(stop_ms,)] = query_store(pilot, "historian-2", "SELECT time_ms FROM heartbeat")
     start_historian(pilot, "historian-2")
-    # Its phase stays `catching_up`, since only the dead historian has the levels of its downtime.
-    wait_until(lambda: query_store(pilot, "historian-2", f"SELECT 1 FROM heartbeat WHERE time_ms > {stop_ms} "
-                                   "AND NOT EXISTS(SELECT 1 FROM lacking_sites)"))
+    wait_until_caught_up(pilot, "historian-2")
     assert "acknowledged" in send_lockout(installed_copy, "G_N3", token)
 
 

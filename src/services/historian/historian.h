@@ -52,7 +52,6 @@ struct HistorianOptions {
   // For a process that has just closed the store, to change its catalogue: Historian::get_heartbeat_ms then.
   // A store that still has this heartbeat has lost nothing, so the sites that had caught up stay so.
   std::optional<int64_t> resumed_heartbeat_ms;
-  bool was_dropped = false;  // That process closed it because of Historian::needs_restart.
   // If set, receives the keys of all stored records once they are durable, and before they are acknowledged.
   std::function<void(int64_t now_ms, std::span<const SiteKeyRange>)> handle_commit;
   bool has_readers = true;  // While it runs; see StoreAccess::kSimulation.

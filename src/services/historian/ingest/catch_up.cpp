@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cstdlib>
 
 namespace stormmesh {
 namespace {
@@ -14,18 +13,6 @@ constexpr int64_t kMinSiteWaitMs = 180'000;
 constexpr int64_t kMinGatewayWaitMs = 420'000;
 // For a commit with nothing else to store.
 constexpr int64_t kHeartbeatPeriodMs = 1000;
-// A shorter downtime misses at most the status of each site that the boot's round replaces.
-constexpr int64_t kMaxDowntimeMs = 60'000;
-
-// Only a peer has the levels of the time in which this store received no statuses.
-bool may_lack_peer_history(const HistorianOptions& options, int64_t stored_heartbeat_ms) {
-  // The first historian's new store may be that of a new deployment. If not, its replicas show it.
-  if (stored_heartbeat_ms == 0) {
-    return options.historian_index > 0;
-  }
-  const int64_t downtime_ms = options.boot_ms - options.clock_step_ms - stored_heartbeat_ms;
-  return options.has_readers && (options.was_dropped || std::abs(downtime_ms) > kMaxDowntimeMs);
-}
 
 }  // namespace
 
@@ -43,10 +30,11 @@ void CatchUp::start(const HistorianOptions& options, const std::vector<SiteIndex
       open_gap_sites_.insert(query.get<SiteIndex>(0));
     }
   }
-  const int64_t stored_bits =
-      may_lack_peer_history(options, query_integer(database_, "SELECT time_ms FROM heartbeat"))
-          ? UINT8_MAX
-          : query_integer(database_, "SELECT awaited_peer_bits FROM heartbeat");
+  // The first historian's new store may be that of a new deployment. If not, its replicas show it.
+  const bool is_new_store = query_integer(database_, "SELECT time_ms FROM heartbeat") == 0;
+  const int64_t stored_bits = is_new_store && options.historian_index > 0
+                                  ? UINT8_MAX
+                                  : query_integer(database_, "SELECT awaited_peer_bits FROM heartbeat");
   for (const size_t index : options.peer_indices) {
     peer_bits_ |= 1U << index;
   }

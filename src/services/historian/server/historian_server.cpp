@@ -43,7 +43,6 @@ void HistorianServer::open_store(int64_t now_ms) {
   options.peer_indices = settings_.peer_indices;
   options.boot_ms = now_ms;
   options.resumed_heartbeat_ms = std::exchange(resumed_heartbeat_ms_, std::nullopt);
-  options.was_dropped = was_dropped_;
   options.clock_step_ms = clock_step_ms_;
   try {
     std::erase_if(previous_stores_, std::bind_front(is_same_store, settings_.store));
@@ -52,7 +51,6 @@ void HistorianServer::open_store(int64_t now_ms) {
     }
     options.has_unmerged_store = !previous_stores_.empty();
     historian_.emplace(settings_.store, settings_.catalogue, std::move(options));
-    was_dropped_ = false;
     clock_step_ms_ = 0;
   } catch (const std::runtime_error& error) {
     handle_failure_(error);
@@ -113,7 +111,6 @@ void HistorianServer::suspend_store(int64_t now_ms) {
 
 void HistorianServer::discard_historian() {
   if (historian_) {
-    was_dropped_ = historian_->needs_restart();
     historian_->expect_reopening();
     historian_.reset();
   }

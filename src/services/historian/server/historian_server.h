@@ -109,7 +109,6 @@ class HistorianServer {
   int64_t next_retry_ms_ = 0;  // Of `previous_stores_`.
   int64_t retry_period_ms_ = kFirstRetryPeriodMs;
   std::optional<int64_t> resumed_heartbeat_ms_;  // For the next opening; see HistorianOptions.
-  bool was_dropped_ = false;                     // Likewise.
   int64_t last_advance_ms_ = -1;
   int64_t clock_step_ms_ = 0;  // Since the store was last open.
 };
