@@ -169,6 +169,7 @@ overtaken starts with a status line that names its successor.
 - [logins](logins.md): Accounts and roles, and a limit on password guessing that locks no crew out.
 - [paging](paging.md): One alert for each cause, which outlasts an outage of the dashboard.
 - [scada-bridge](scada-bridge.md): Why Sparkplug B, and how sites and outages map onto it.
+- [status-frames](status-frames.md): The same statuses in fewer frames.
 
 ## Decisions: Native plant and EPA SWMM
 
@@ -318,6 +319,7 @@ overtaken starts with a status line that names its successor.
 - [opening-in-a-rest-as-wear](opening-in-a-rest-as-wear.md): A gate's opening in a rest counted as wear at the wake.
 - [restarts-keep-gate-shut](restarts-keep-gate-shut.md): A cut-off site that restarts every 4 minutes keeps its gate shut without limit.
 - [loans-flood-a-long-shared-pipe](loans-flood-a-long-shared-pipe.md): Loans still flood a long shared pipe.
+- [open-gate-before-a-storm](open-gate-before-a-storm.md): An open gate exceeds its share until a storm is declared.
 
 ## Bugs: Rain permits and cloudbursts
 
@@ -696,6 +698,8 @@ overtaken starts with a status line that names its successor.
 - [spill-after-a-held-spill](spill-after-a-held-spill.md): The spill after a held spill did not page.
 - [pending-consequence-pages](pending-consequence-pages.md): A consequence paged beside its cause.
 - [acknowledgements-in-each-read](acknowledgements-in-each-read.md): Each read of the dashboard loaded every acknowledgement.
+- [statuses-behind-one-gateway](statuses-behind-one-gateway.md): With many sites behind one gateway, statuses were lost.
+- [pause-delays-crash-report](pause-delays-crash-report.md): A paused relay reported crashes late.
 
 ## Bugs: Native plant and EPA SWMM
 

@@ -41,3 +41,5 @@ The profile is flat, and about three quarters of it is SQLite's virtual machine 
 **Cost.** Up to five threads, four of them with a page cache of up to 96 MB. A move reads its target once too.
 
 **Tests.** The suites `Backup`, `StoreMove`, `StoreDamage` and the salvage tests pass unchanged. No test counts the passes.
+
+**A regression, found by a tester.** The earlier file is now scanned beside the snapshot. A slow `backup` compared with that scan, and so replaced a newer file that a second `backup` had written meanwhile: 46 of 52 records were left. It now scans again if the file's time has changed.

@@ -10,7 +10,7 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | CL7, CL11, CL12, CN16, TT1 | open | script |
 | CL6, CL8, CN12, TC4, TC9 | open | script |
 | CN21, OR2, OR4, OR6, TC10 | open | script |
-| LH2, LH11, LM3, TT11 | open | script |
+| LH2, LH11, TT11 | open | script |
 | MP1, MP6, MT6, TT6, TT7 | open | script |
 | CN17, DB1, DB2, DB3, TL5, TL10 | open | script |
 | KL5 | open | script |
@@ -167,3 +167,6 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | OR14, DB5 | partly fixed | [five-years-of-history](five-years-of-history.md) |
 | a replaced override called `unknown` | partly fixed | [replaced-override-called-unknown](replaced-override-called-unknown.md); left: the page |
 | lockouts that outlast their release | open | [bursts-of-lockouts-in-a-partition](bursts-of-lockouts-in-a-partition.md) |
+| LM3 | fixed | [statuses-behind-one-gateway](statuses-behind-one-gateway.md) |
+| WB2 | open | script; [clock-lead-lacked-transit](clock-lead-lacked-transit.md) |
+| an open gate before a storm | open | `AnOpenGateExceedsItsShareBeforeAStorm`; [open-gate-before-a-storm](open-gate-before-a-storm.md) |

@@ -11,3 +11,6 @@ stamp, which counts those waits, served only to rule out a pause of the historia
 **Fix.** Such a lead is taken from the stamp. A stamp has no tag, so it may add at most 120 s.
 
 **Test.** `StatusStampTest.P3ALeadDoesNotDependOnTheTransitOfTheStatuses`.
+
+**A regression, found by a tester (WB2), and open.** After a pause of 400 s, a gateway whose clock is 600 s ahead gets a lead of 630 to 650 s (`gateway_pause_inflates_clock_lead.py`). A delayed poll probably makes its stamp too low.
+The fix stays: the old error needed no pause, and was up to 10 s for each hop.

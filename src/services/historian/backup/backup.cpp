@@ -105,6 +105,8 @@ StoreScan save_verified_snapshot(Database& store, const fs::path& path) {
 StoreScan write_backup(const StoreLocation& location, const fs::path& path, const BackupOptions& options) {
   const sqlite::PartialDatabase partial(path);
   Database store = open_input_store(location, StoreAccess::kReadOnly);
+  std::error_code missing_file;
+  const fs::file_time_type previous_time = last_write_time(path, missing_file);
   std::future<PreviousBackup> pending_previous = start_previous_scan(path);
   const StoreScan verified = save_verified_snapshot(store, partial.get_path());
   AccountTable accounts = options.accounts;
@@ -122,7 +124,7 @@ StoreScan write_backup(const StoreLocation& location, const fs::path& path, cons
                     damaged_sites, options);
     }
     // Another backup may have written the file meanwhile.
-    if (!pending_previous.valid()) {
+    if (last_write_time(path, missing_file) != previous_time) {
       pending_previous = start_previous_scan(path);
     }
     if (pending_previous.valid()) {
