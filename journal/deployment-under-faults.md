@@ -137,7 +137,7 @@ Tried on the pilot without a finding: a PostgreSQL server that returns old or em
 
 ## What it does not cover
 
-- Power loss. A killed process keeps its unsynced writes, and a tmpfs syncs nothing, so "durable before the action" rests on the simulator's audit.
+- Power loss. A killed process keeps its unsynced writes, and a tmpfs syncs nothing. [Later runs](deployment-on-real-disks.md) cover it, and explain the failure above.
 - Drain-down. The storm is cut at 150 minutes with the treatment plant saturated, so water kept out of the river is still stored.
 - P4's causes of handovers, and rain permits against the true rain. Over half of the release minutes were under the PLCs' own logic, which takes no grant.
 - Faulty meters and level gauges, wrong clocks, the radio's delay and bursts, three historians, a PostgreSQL standby, passwords, TLS, and `apply` during the storm.
