@@ -39,6 +39,7 @@ struct MarkedStep {
   bool is_suspect = false;
   bool is_at_crest = false;
   bool follows_marked_step = false;
+  bool spans_boot = false;
 };
 
 struct LoggedMeter {
@@ -54,6 +55,7 @@ struct LoggedMeter {
   std::vector<TimeInterval> exact_intervals;  // Of the steps that are not marked.
   std::vector<StoredRecord> readings;
   SpillFinder finder{"", kMaxRecordTimeMs};
+  uint32_t epoch = 0;  // Of the last reading.
 };
 
 struct LoggedSite {
@@ -119,8 +121,10 @@ class DeviceChecker {
                                     meter.has_jumped,
                                     step_ml > 0 && get_suspect_volume_ml(stored.volume_ml) == step_ml,
                                     SpillPhase{record.detail} == SpillPhase::kAtCrest,
-                                    !std::ranges::all_of(meter.marked_steps, &MarkedStep::is_at_crest)});
+                                    !std::ranges::all_of(meter.marked_steps, &MarkedStep::is_at_crest),
+                                    record.key.epoch != meter.epoch});
     }
+    meter.epoch = record.key.epoch;
     if (!is_marked) {
       meter.exact_intervals.push_back({meter.time_ms, get_reading_time_ms(record)});
     }
@@ -216,7 +220,8 @@ class DeviceChecker {
     for (const MarkedStep& step : meter.marked_steps) {
       if (step.is_at_crest
               ? !is_near_crest(site, step.interval) && !lacks_witness(site, step.interval)
-              : !has_cause(step) && !precedes_rest_at_zero(step, meter) &&
+              : !has_cause(step) && !ends_unobserved_boot(site, step) &&
+                    !precedes_rest_at_zero(step, meter) &&
                     !(step.is_suspect && falls.take_cause(step.interval.end_ms, step.change_ml))) {
         violations_.push_back(fmt::format("{} has an unknown volume at {} s without a cause", name,
                                           step.interval.end_ms / 1000));
@@ -254,6 +259,16 @@ class DeviceChecker {
                     {kSensorStuck, kSensorDrift, kSensorSpike, kSensorZero, kPlcInvalidLevel}) ||
            (has_kind(interval, {kPlcOutage, kPlcBadResponse, kPause}) &&
             (site.mode == SiteMode::kShadow || has_kind(interval, {kPlcRestart, kPlcReplacement})));
+  }
+
+  // A new boot cannot tell whether the PLC or the level that the last one lacked has missed water.
+  bool ends_unobserved_boot(const Site& site, const MarkedStep& step) const {
+    const auto is_plc_outage = [](const Fault& fault) {
+      return fault.kind == FaultKind::kPlcOutage || fault.kind == FaultKind::kPlcBadResponse;
+    };
+    return step.spans_boot && step.is_booked_in_full &&
+           (has_fault(step.interval, is_plc_outage) || lacks_witness(site, step.interval) ||
+            is_near_crest(site, step.interval));
   }
 
   // Whether `step` wraps exactly onto 0, and the count rests there for long enough to hide a whole range. A

@@ -272,9 +272,9 @@ TEST_F(Crews, RepeatedReleasesOfAnUndeliveredLockoutAreAcknowledgedTogether) {
   ASSERT_TRUE(run_until([&] { return count_states(OrderState::kAcknowledged) > 0; }));
   EXPECT_EQ(count_states(OrderState::kAcknowledged), 5);
   // The outcome may pass earlier records, without which nothing shows that the lockout has never acted.
-  const RecordKey key = target.log->get_last_key();
-  ASSERT_TRUE(run_until([&] { return network.historian->get_last_key(kTarget) >= key; }));
-  EXPECT_EQ(count_states(OrderState::kPending), 0);
+  const int64_t start_ms = network.now_ms;
+  ASSERT_TRUE(run_until([&] { return count_states(OrderState::kPending) == 0; }));
+  EXPECT_LE(network.now_ms - start_ms, 360'000);
   network.run_for(900);
   EXPECT_THAT(list_held_ids(), IsEmpty());
 }

@@ -2,7 +2,7 @@
 
 The first of two historians is cut off for 15 minutes of a spill, and the second then stops. The first is
 restarted without downtime, and its network returns. The manual then allows replacing the second's disk, which
-has the only copy of those levels. --control does not restart it.
+has the only copy of those levels. --control leaves the second running.
 """
 
 import signal
@@ -21,10 +21,10 @@ def run_scenario(is_control: bool) -> list[str]:
         deployment.cut_off("partition", [historian])
         ((start_ms,),) = deployment.query_store(0, "SELECT time_ms FROM heartbeat")
         deployment.sleep_seconds(PARTITION_S)
-        peer.stop_process(signal.SIGTERM)
         if not is_control:
-            historian.stop_process(signal.SIGTERM)
-            historian.start_process()
+            peer.stop_process(signal.SIGTERM)
+        historian.stop_process(signal.SIGTERM)
+        historian.start_process()
         deployment.sleep_seconds(30)
         deployment.unblock_datagrams("partition")
         deployment.sleep_seconds(400)
