@@ -2,7 +2,7 @@
 
 **Status.** Open, and only partly traced.
 
-**Found by** `fault_search --partitions`, in 3 of 400 new seeds from 720000000. They fail alike at 9a942366. Each later change of the radio's traffic gives other seeds.
+**Found by** `fault_search --partitions`, in 3 of 400 new seeds from 720000000. They fail alike at 9a942366. 720000003 and 720000020 are expected failures in `tests/fault_search`.
 
 | seed | what the operators did | what happened |
 | --- | --- | --- |

@@ -32,6 +32,7 @@ The mock PLC of the scripts for SF3 and SF6 reads 0.1 m downstream, which is now
 | --- | --- | --- |
 | `Crews.RepeatedReleasesOfAnUndeliveredLockout...` | The released lockout had its final state together with the releases. Their outcomes now pass earlier records, so it stays `pending` for 300 s more. The test allows 360. | Weaker. They asked for 120 s, which fails. |
 | `test_a_second_historian_joins_...` | It removes a running historian instead of a killed one. | Weaker, so `test_a_killed_historian_is_removed_while_the_other_runs` was added. |
+| `test_known_harm` for 880040 | Its one draw of the radio stopped showing the harm, so it runs seven, with the same bounds. | none |
 | seed 93000037 | An [expected failure](open-gate-before-a-storm.md). | none |
 | `device_checker.cpp` | It accepts [one more cause](restart-hides-a-plc-stop.md) of a mark. | none |
 | `start_aged_network` in `replica_test.cpp` | Its backhaul has 64 kbit/s, so that a replica still takes minutes to read. | none |

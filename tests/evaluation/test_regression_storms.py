@@ -206,11 +206,11 @@ def test_known_harm(tmp_path, name, changes, bounds):
     report_known_harm([find_failed_checks(tmp_path, name, **changes)], bounds)
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=False, reason="README.md, Known issues")
+@KNOWN_HARM
 def test_known_harm_of_long_loss_bursts(tmp_path: Path) -> None:
-    """It shows in about one of 20 draws of the radio, so only its bounds are certain."""
     report_known_harm([find_failed_checks(tmp_path, "old-town/120/880040/cells", control=DEFAULTS,
-                                          radio={"burst_s": 30.0})], {"storage": 8000, "dry-overflow": 200})
+                                          radio={"burst_s": 30.0}, seed_offset=offset)
+                       for offset in range(7)], {"storage": 8000, "dry-overflow": 200})
 
 
 @pytest.mark.parametrize("control", [DEFAULTS, NO_PERMITS])
