@@ -37,3 +37,13 @@ The mock PLC of the scripts for SF3 and SF6 reads 0.1 m downstream, which is now
 | `device_checker.cpp` | It accepts [one more cause](restart-hides-a-plc-stop.md) of a mark. | none |
 | `start_aged_network` in `replica_test.cpp` | Its backhaul has 64 kbit/s, so that a replica still takes minutes to read. | none |
 | `BadSector.ARecordThatStaysUnreadable...` | The newest idle reading may be on its way, and the complete log is required afterwards. | none |
+
+**Two bounds on known harm lay inside the scatter.** The statuses' new traffic gave other draws of the radio, and both failed: 2,023 m3 against 2,000, and 3.8 against 3. We ran 24 draws of each on both programs.
+
+| m3 | bound on each run | 9a942366: mean; runs above the bound | new statuses | the new test |
+| --- | ---: | ---: | ---: | --- |
+| `mixed/60/91022`, overflow after a power loss | 2,000 | 1,998; 10 | 1,988; 9 | a mean of 16 runs, at most 2,035 |
+| `interceptor-gates/60/5322`, overflow behind a dead inlet | 150 | 53; 0 | 70; 1 | a mean of 12, at most 100 |
+| the same, flooding | 3 | 0.43; 1 | 0.65; 2 | a mean of 12, at most 1.5 |
+
+No difference is above 1.3 standard errors. Each new bound is about three standard errors above the old programs' mean.

@@ -3,7 +3,8 @@ from pathlib import Path
 
 import pytest
 
-from test_regression_storms import DEFAULTS, KNOWN_HARM, POWER_LOSS, find_failed_checks, report_known_harm
+from test_regression_storms import (DEFAULTS, KNOWN_HARM, POWER_LOSS, compute_mean_harm, find_failed_checks,
+                                    report_known_harm)
 
 # Each `start_s` counts from the peak of the rain.
 AFTER_THE_STORM_S = 7 * 3600
@@ -14,9 +15,9 @@ DEAD_INLET = {"kind": "crash", "sites": ["INLET"], "start_s": -9540, "duration_s
 @KNOWN_HARM
 def test_known_harm_of_an_island_with_a_small_root(tmp_path: Path) -> None:
     """The storage is unrestricted, since its safe depths leave this city almost none."""
-    report_known_harm([find_failed_checks(tmp_path, "interceptor-gates/60/5322/heavy", DEAD_INLET,
-                                          seed_offset=offset) for offset in range(6)],
-                      {"dry-overflow": 150, "flooding": 3})
+    runs = [find_failed_checks(tmp_path, "interceptor-gates/60/5322/heavy", DEAD_INLET, seed_offset=offset)
+            for offset in range(12)]
+    report_known_harm([compute_mean_harm(runs)], {"dry-overflow": 100, "flooding": 1.5})
 
 
 def test_an_island_with_a_small_root_does_no_harm_at_its_safe_depths(tmp_path: Path) -> None:

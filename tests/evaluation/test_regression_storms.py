@@ -48,6 +48,10 @@ def find_failed_checks(tmp_path, name, fault=None, rain_mm_per_h=None, control=A
     return {check.name: check.value for check in outcome.harms + outcome.other_failures}
 
 
+def compute_mean_harm(runs: list[dict[str, float]]) -> dict[str, float]:
+    return {check: sum(run.get(check, 0) for run in runs) / len(runs) for check in set().union(*runs)}
+
+
 def report_known_harm(runs: list[dict[str, float]], bounds: dict[str, float]) -> None:
     """Fails as KNOWN_HARM expects if any run has harm, and in earnest if one exceeds `bounds`."""
     for run in runs:
@@ -196,14 +200,20 @@ def test_a_storm_above_the_design_storm_floods_no_street(tmp_path: Path) -> None
 @KNOWN_HARM
 @pytest.mark.parametrize("name, changes, bounds", [
     ("offline-tanks/60/60020/extreme", {}, {"flooding": 20}),
-    ("mixed/60/91022/heavy",
-     {"fault": POWER_LOSS | {"start_s": 9 * 3600, "duration_s": 3600}, "control": DEFAULTS},
-     {"dry-overflow": 2000}),
     ("flat/60/63001/heavy", {"fault": POWER_LOSS | {"start_s": 9 * 3600, "duration_s": 3600}},
      {"dry-overflow": 600}),
     ("mixed/60/61340/cells", {}, {"dry-overflow": 80})])
 def test_known_harm(tmp_path, name, changes, bounds):
     report_known_harm([find_failed_checks(tmp_path, name, **changes)], bounds)
+
+
+@KNOWN_HARM
+def test_known_harm_of_a_power_loss_at_the_defaults(tmp_path: Path) -> None:
+    """A run scatters by 45 m3 around 2,000, so the bound is three standard errors above that."""
+    power_loss = POWER_LOSS | {"start_s": 9 * 3600, "duration_s": 3600}
+    runs = [find_failed_checks(tmp_path, "mixed/60/91022/heavy", power_loss, control=DEFAULTS,
+                               seed_offset=offset) for offset in range(16)]
+    report_known_harm([compute_mean_harm(runs)], {"dry-overflow": 2035})
 
 
 @KNOWN_HARM

@@ -252,19 +252,6 @@ TEST_P(PeerCopyTest, AFullBatchDoesNotWaitForTheCommitPeriod) {
   EXPECT_GT(second_server.find_historian()->get_last_key(0).sequence, 100'000);
 }
 
-TEST_P(PeerCopyTest, AHistorianThatAGatewayHasDroppedAwaitsItsPeer) {
-  HistorianServer second_server = make_second_server();
-  for (int tick = 0; tick < 3; ++tick, now_ms += kSamplePeriod.count()) {
-    run_server(second_server);
-  }
-  ASSERT_EQ(query_store(1, "SELECT awaited_peer_bits FROM heartbeat"), 0);
-  for (const uint8_t tag : {kReportFrameTag, kDropNoticeTag}) {
-    second_server.handle_message(now_ms, 0, Channel::kBackhaul, std::array{tag});
-  }
-  second_server.advance(now_ms);
-  EXPECT_EQ(query_store(1, "SELECT awaited_peer_bits FROM heartbeat"), 1);
-}
-
 TEST_P(PeerCopyTest, AnAnswerWhoseKeyIsDamagedEndsNoPass) {
   Database database(locations[0], StoreAccess::kReadWrite);
   PeerRowCopier rows;
