@@ -42,4 +42,4 @@ The profile is flat, and about three quarters of it is SQLite's virtual machine 
 
 **Tests.** The suites `Backup`, `StoreMove`, `StoreDamage` and the salvage tests pass unchanged. No test counts the passes.
 
-**A regression, found by a tester.** The earlier file is now scanned beside the snapshot. A slow `backup` compared with that scan, and so replaced a newer file that a second `backup` had written meanwhile: 46 of 52 records were left. It now scans again if the file's time has changed.
+**A regression, found by a tester.** The earlier file is now scanned beside the snapshot. A slow `backup` compared with that scan, and so replaced a newer file that a second `backup` had written meanwhile: 46 of 52 records were left. It now scans again if the file's time has changed (`ConcurrentBackup.ASlowOneDoesNotReplaceAFileWithMoreHistory`).
