@@ -23,4 +23,4 @@ If that reading is of a later boot, the historian books the interval as a lower 
 **Tests.** `SpillWitness.AStopOfThePlcThatEndsWithARestartIsUnknown`, its two neighbours, and `RiverMeterTest.ASilentPlcIsLoggedOnceAsUnobserved`. The property test now ends half of its faults with a power cycle, and passes 2,000 new seeds from 700001.
 The tester's script, on the real programs, exited 1 before and 0 after. 200 new seeds of `fault_search --devices` from 810000 pass.
 
-**A changed check.** Seed 9100025 of `--devices` has a PLC outage that ends in a power loss, and its checker knew no cause for the new mark. It now accepts a mark across a boot if the PLC was silent, the level was in doubt, or the water stood at the crest. No second reader has checked that.
+**A changed check.** Seed 9100025 of `--devices` has a PLC outage that ends in a power loss, and its checker knew no cause for the new mark. It now accepts a mark across a boot after an `unobserved` record, if the PLC was silent, the level was in doubt, or the water stood at the crest.

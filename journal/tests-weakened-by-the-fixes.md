@@ -32,11 +32,11 @@ The mock PLC of the scripts for SF3 and SF6 reads 0.1 m downstream, which is now
 | --- | --- | --- |
 | `Crews.RepeatedReleasesOfAnUndeliveredLockout...` | The released lockout had its final state together with the releases. Their outcomes now pass earlier records, so it stays `pending` for 300 s more. The test allows 360. | Weaker. They asked for 120 s, which fails. |
 | `test_a_second_historian_joins_...` | It removes a running historian instead of a killed one. | Weaker, so `test_a_killed_historian_is_removed_while_the_other_runs` was added. |
-| `test_known_harm` for 880040 | Its one draw of the radio stopped showing the harm, so it runs seven, with the same bounds. | none |
-| seed 93000037 | An [expected failure](open-gate-before-a-storm.md). | none |
-| `device_checker.cpp` | It accepts [one more cause](restart-hides-a-plc-stop.md) of a mark. | none |
-| `start_aged_network` in `replica_test.cpp` | Its backhaul has 64 kbit/s, so that a replica still takes minutes to read. | none |
-| `BadSector.ARecordThatStaysUnreadable...` | The newest idle reading may be on its way, and the complete log is required afterwards. | none |
+| `test_known_harm` for 880040 | Its one draw of the radio stopped showing the harm, so it runs seven, with the same bounds. | Stricter. |
+| seed 93000037 | An [expected failure](open-gate-before-a-storm.md). | **Weaker**: the old test was right, and nothing now guards its fix. Open. |
+| `device_checker.cpp` | It accepts [one more cause](restart-hides-a-plc-stop.md) of a mark. | Too broad, so it now needs the site's `unobserved` record too. |
+| `start_aged_network` in `replica_test.cpp` | Its backhaul has 64 kbit/s, so that a replica still takes minutes to read. | Acceptable. Two tests of reboots no longer run on a fast backhaul. |
+| `BadSector.ARecordThatStaysUnreadable...` | The newest idle reading may be on its way, and the complete log is required afterwards. | Slightly weaker, and accepted: the old one raced with that reading. |
 
 **Two bounds on known harm lay inside the scatter.** The statuses' new traffic gave other draws of the radio, and both failed: 2,023 m3 against 2,000, and 3.8 against 3. We ran 24 draws of each on both programs.
 
@@ -47,3 +47,4 @@ The mock PLC of the scripts for SF3 and SF6 reads 0.1 m downstream, which is now
 | the same, flooding | 3 | 0.43; 1 | 0.65; 2 | a mean of 12, at most 1.5 |
 
 No difference is above 1.3 standard errors. Each new bound is about three standard errors above the old programs' mean.
+A second reader agreed that the old tests were wrong, but found that a mean hides one bad run. So each run is bounded too, by 2,150, 200 and 6.

@@ -17,7 +17,8 @@ def test_known_harm_of_an_island_with_a_small_root(tmp_path: Path) -> None:
     """The storage is unrestricted, since its safe depths leave this city almost none."""
     runs = [find_failed_checks(tmp_path, "interceptor-gates/60/5322/heavy", DEAD_INLET, seed_offset=offset)
             for offset in range(12)]
-    report_known_harm([compute_mean_harm(runs)], {"dry-overflow": 100, "flooding": 1.5})
+    report_known_harm([compute_mean_harm(runs, {"dry-overflow": 200, "flooding": 6})],
+                      {"dry-overflow": 100, "flooding": 1.5})
 
 
 def test_an_island_with_a_small_root_does_no_harm_at_its_safe_depths(tmp_path: Path) -> None:

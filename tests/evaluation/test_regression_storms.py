@@ -48,7 +48,9 @@ def find_failed_checks(tmp_path, name, fault=None, rain_mm_per_h=None, control=A
     return {check.name: check.value for check in outcome.harms + outcome.other_failures}
 
 
-def compute_mean_harm(runs: list[dict[str, float]]) -> dict[str, float]:
+def compute_mean_harm(runs: list[dict[str, float]], run_bounds: dict[str, float]) -> dict[str, float]:
+    """Fails if a single run exceeds `run_bounds`."""
+    assert all(value <= run_bounds.get(check, 0) for run in runs for check, value in run.items()), runs
     return {check: sum(run.get(check, 0) for run in runs) / len(runs) for check in set().union(*runs)}
 
 
@@ -213,7 +215,7 @@ def test_known_harm_of_a_power_loss_at_the_defaults(tmp_path: Path) -> None:
     power_loss = POWER_LOSS | {"start_s": 9 * 3600, "duration_s": 3600}
     runs = [find_failed_checks(tmp_path, "mixed/60/91022/heavy", power_loss, control=DEFAULTS,
                                seed_offset=offset) for offset in range(16)]
-    report_known_harm([compute_mean_harm(runs)], {"dry-overflow": 2035})
+    report_known_harm([compute_mean_harm(runs, {"dry-overflow": 2150})], {"dry-overflow": 2035})
 
 
 @KNOWN_HARM

@@ -39,7 +39,7 @@ struct MarkedStep {
   bool is_suspect = false;
   bool is_at_crest = false;
   bool follows_marked_step = false;
-  bool spans_boot = false;
+  bool follows_unobserved_boot = false;
 };
 
 struct LoggedMeter {
@@ -55,7 +55,8 @@ struct LoggedMeter {
   std::vector<TimeInterval> exact_intervals;  // Of the steps that are not marked.
   std::vector<StoredRecord> readings;
   SpillFinder finder{"", kMaxRecordTimeMs};
-  uint32_t epoch = 0;  // Of the last reading.
+  uint32_t epoch = 0;          // Of the last reading.
+  bool is_unobserved = false;  // Its site has logged that since.
 };
 
 struct LoggedSite {
@@ -99,6 +100,8 @@ class DeviceChecker {
       log.alarm_times_ms[AlarmCode{record.detail}].push_back(record.time_ms);
     } else if (record.kind == RecordKind::kOverflow) {
       add_reading(stored, log.meters[record.asset]);
+    } else if (record.kind == RecordKind::kMeter && MeterReport{record.detail} == MeterReport::kUnobserved) {
+      log.meters[record.asset].is_unobserved = true;
     }
   }
 
@@ -122,9 +125,10 @@ class DeviceChecker {
                                     step_ml > 0 && get_suspect_volume_ml(stored.volume_ml) == step_ml,
                                     SpillPhase{record.detail} == SpillPhase::kAtCrest,
                                     !std::ranges::all_of(meter.marked_steps, &MarkedStep::is_at_crest),
-                                    record.key.epoch != meter.epoch});
+                                    record.key.epoch != meter.epoch && meter.is_unobserved});
     }
     meter.epoch = record.key.epoch;
+    meter.is_unobserved = false;
     if (!is_marked) {
       meter.exact_intervals.push_back({meter.time_ms, get_reading_time_ms(record)});
     }
@@ -266,7 +270,7 @@ class DeviceChecker {
     const auto is_plc_outage = [](const Fault& fault) {
       return fault.kind == FaultKind::kPlcOutage || fault.kind == FaultKind::kPlcBadResponse;
     };
-    return step.spans_boot && step.is_booked_in_full &&
+    return step.follows_unobserved_boot && step.is_booked_in_full &&
            (has_fault(step.interval, is_plc_outage) || lacks_witness(site, step.interval) ||
             is_near_crest(site, step.interval));
   }
