@@ -232,6 +232,7 @@ overtaken starts with a status line that names its successor.
 - [baseline](baseline.md): The first version that ran end to end, and its figures.
 - [commissioning-speed](commissioning-speed.md): The trials run on subdomains that exchange halos.
 - [storm-main-loop](storm-main-loop.md): Where one storm's time goes, and why its targets are missed.
+- [speed-targets](speed-targets.md): Each target on recovery and on the simulator, beside what was measured.
 
 ## Decisions: Cluster
 
@@ -282,6 +283,7 @@ overtaken starts with a status line that names its successor.
 - [bug-status](bug-status.md): The state of every known bug.
 - [leads-from-outside-tests](leads-from-outside-tests.md): Leads from the tests from outside at c8044460.
 - [resume-test-counted-on-the-radio](resume-test-counted-on-the-radio.md): The test of a resumed run depended on the radio's draws.
+- [deployment-on-real-disks](deployment-on-real-disks.md): The check of 2,400 sites on seven machines, through power losses; where its time goes, and what fails under more load.
 
 ## Bugs: Control law
 

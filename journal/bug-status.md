@@ -44,12 +44,12 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | CT6, CT7, CT8, CT14, CT17, CT18, CT19, CT20, CT26, CT27 | open | **no test** |
 | CT16, CT25, FD5, PF1, PF2, PF3, PF6, PF7, PF8 | open | **no test** |
 | OR1, OR3, OR5, OR9, OR10, OR11, OR12, OR13, OR15 | open | **no test** |
-| FD6, LH1, LH3, LH4, LH5, LH7, LH8, LH9, LH10, MP8 | open | **no test** |
+| FD6, LH3, LH4, LH5, LH7, LH8, LH9, LH10, MP8 | open | **no test** |
 | FL2, MP3, MP4, MP5, MP7 | open | **no test** |
 | DB4, DB6, DB7, PG11, PG13, PG14, R7 | open | **no test** |
 | KL7, KL8, KL9, KL10, R6 | open | **no test** |
 | CU3, CU5, CU6, FD3, PG9, PG15, SI1, SI2, SI3, SI4, SI5, SI6, SI7, SI9, SI12 | open | **no test** |
-| CU4, FL3, FL4, FL5, FL6, FL7, FL8, MP9, PF9, SI11, WC2, WC3, WC4, WC5, WC6, WC7, WC8, WC10, WC15, WC16, WC17, WC18, WC19, WC20, WC21, WC23, WC24, WC25 | open | **no test** |
+| CU4, FL3, FL4, FL5, FL6, FL7, FL8, MP9, PF9, SI11, WC2, WC3, WC4, WC6, WC7, WC8, WC10, WC15, WC16, WC17, WC18, WC19, WC20, WC21, WC23, WC24, WC25 | open | **no test** |
 | what the fix of CN4 leaves, and each remainder below that names no test or id | open | **no test** |
 | FL1 | fixed | [chance-failures](chance-failures.md) |
 | LS1, LS2 | fixed | [slow-postgres-statement](slow-postgres-statement.md) |
@@ -170,3 +170,5 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | LM3 | fixed | [statuses-behind-one-gateway](statuses-behind-one-gateway.md) |
 | WB2 | open | script; [clock-lead-lacked-transit](clock-lead-lacked-transit.md) |
 | an open gate before a storm | open | `AnOpenGateExceedsItsShareBeforeAStorm`; [open-gate-before-a-storm](open-gate-before-a-storm.md) |
+| WC5 | partly fixed | [deployment-on-real-disks](deployment-on-real-disks.md); left: no small version is a test |
+| LH1 | open, and traced | [deployment-on-real-disks](deployment-on-real-disks.md): an overload recovers with equal stores |
