@@ -20,7 +20,7 @@ Each entry has the method, the limit and the options. Times of a deployment are 
 
 - A single record still takes up to 697 s at 22% loss, because a lost frame waits for the next batch at each hop. An earlier repeat costs airtime in every storm.
 - The simulator's historian waits for each commit before it sends receipts, which is about 0.5 s on 16 threads.
-- In `cells` the mesh rests only after 17.8 hours, which costs about 2 s on one thread. From hour 12, six sites at most send commands, and `N1390` is the last. Why they drain so slowly is not traced.
+- In `cells` the mesh rests only after 17.8 hours, which costs about 2 s on one thread. From hour 12, at most six sites send commands in any hour, and `N1390` is the last. Why they drain so slowly is not traced.
 - Commissioning simulates 93 hours, of which 69 are one dependent chain. Fewer would change the safe depths.
 - An overloaded cluster still reports P2 as broken (LM8), and one disk still limits a cluster's speed (CU5). Neither was attempted.
 - The effect of the new statuses on control's airtime was not measured, and most changes of the stores were not timed singly.
