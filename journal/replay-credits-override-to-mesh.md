@@ -1,7 +1,5 @@
 # "Control would have saved" includes the spill that an override caused (TT5)
 
-**Status.** Open.
-
 **Found by** a tester, at c8044460. Severity: medium. Source paths are under `src/`.
 
 **Promises.** RPL1, RPL2.
@@ -12,4 +10,14 @@
 **Cause.** `passive` gets the overrides and the stuck or locked pumps, and `mesh` none (`analysis/replay/replay.cpp:74`), but the answer is their difference
 (`replay_answers.cpp:132`, `:136`). By the code, a pump that is stuck during a shadow pilot inflates that pilot's answer likewise.
 
-**Script.** `tests/known_bugs/scripts/replay_credits_override_to_mesh.py`
+**Fix.** The simulated controllers get what `passive` keeps, as scheduled orders (`convert_to_orders`).
+
+| option | result |
+| --- | --- |
+| compare `mesh` with a fourth case that has no overrides either | Not built. It answers for a period that did not happen, and the page would have two baselines. |
+| an override for each setting | Right for overrides. With four gates shut and locked it added 4,897 m3 for a true 0, because a safety limit suspends an override and not a lockout. |
+| an override, and a lockout after one stroke if the actuator was immobile (chosen) | Both are within 0.5% of the true spill. The tester's case gives 2,973 m3 for 2,974. |
+
+An order arrives up to a minute after the recorded time, and a lockout is released a minute early so that the next override is not refused.
+
+**Test.** `test_simulated_controllers_get_the_recorded_overrides`. Before the fix it gave savings of 2,028 m3 for 611, and -2,466 for 0.

@@ -36,9 +36,9 @@ def simulate_spill_ml(directory, policy):
     return json.loads((directory / policy / "summary.json").read_text())["water"]["river_spill_ml"]
 
 
-def replay_run(pilot, tables):  # noqa: F811
+def replay_run(pilot, tables, mode="mesh"):  # noqa: F811
     """Returns replay.json, and the true spills with and without control."""
-    pilot.commission()
+    pilot.commission(mode)
     with open(pilot.path / "shower.toml", "a") as scenario:
         scenario.write(tables)
     spills_ml = [simulate_spill_ml(pilot.path, policy) for policy in ("mesh", "passive")]
@@ -49,10 +49,15 @@ def replay_run(pilot, tables):  # noqa: F811
     date = re.search(r"^START_DATE\s+(\S+)", (pilot.path / "city.inp").read_text(), re.MULTILINE)[1]
     start_s = calendar.timegm(time.strptime(date, "%m/%d/%Y"))
     replace_text(pilot.deployment / "deployment.toml", r"start_unix_s = \d+", f"start_unix_s = {start_s}")
+    return replay_period(pilot), *spills_ml
+
+
+def replay_period(pilot, *options):  # noqa: F811
+    start_s = int(re.search(r"start_unix_s = (\d+)", (pilot.deployment / "deployment.toml").read_text())[1])
     start, end = (time.strftime("%FT%TZ", time.gmtime(start_s + 3600 * hour)) for hour in (0, DURATION_H))
-    pilot.run_command("replay", "--from", start, "--to", end, "--seeds", 1, "--jobs", 1,
-                      "--out", pilot.path / "replay")
-    return json.loads((pilot.path / "replay/replay.json").read_text()), *spills_ml
+    pilot.run_command("replay", "--from", start, "--to", end, "--seeds", 1, "--jobs", 1, "--force",
+                      "--out", pilot.path / "replay", *options)
+    return json.loads((pilot.path / "replay/replay.json").read_text())
 
 
 def list_qualifications(replay):
@@ -108,3 +113,51 @@ def test_dry_weather_before_a_plc_fails_is_no_gap_in_the_rain(pilot):  # noqa: F
 def test_water_that_is_still_held_at_the_end_qualifies_the_saving(pilot, setting):  # noqa: F811
     orders = format_orders("override", 600, f"setting = {setting}\nfor_s = 20000\n")
     assert ("held_water" in list_qualifications(replay_run(pilot, orders)[0])) == (setting == 0)
+
+
+def compute_saving_ml(replay, case):
+    return replay["cases"]["passive"]["river_spill_ml"] - replay["cases"][case]["river_spill_ml"]
+
+
+@pytest.mark.parametrize("name", ["override", "locked_override"])
+def test_simulated_controllers_get_the_recorded_overrides(pilot, name):  # noqa: F811
+    replay, true_ml, true_passive_ml = replay_run(pilot, CASES[name])
+    assert compute_saving_ml(replay, "mesh") == pytest.approx(true_passive_ml - true_ml,
+                                                              abs=0.005 * true_passive_ml)
+
+
+def test_files_that_change_without_an_apply_change_no_replay(pilot):  # noqa: F811
+    first = replay_run(pilot, "")[0]
+    pilot.edit_sites(r"^(R6,G_R6|N7,G_N7),(.*),mesh$", r"\1,\2,local")
+    replace_text(pilot.path / "city.inp", r"^(G_R2\s+(?:RECT_CLOSED|CIRCULAR)\s+)\S+", r"\g<1>0.05")
+    assert replay_period(pilot) == first
+    assert replay_period(pilot, "--scenario", pilot.scenario)["cases"] != first["cases"]
+
+
+@pytest.mark.parametrize("site", ["R6", "N3"])
+def test_a_later_removal_of_a_site_changes_no_saving(pilot, site):  # noqa: F811
+    first = replay_run(pilot, "")[0]
+    pilot.edit_sites(rf"^{site},.*\n", "")
+    pilot.run_command("revoke", site, "--wait-s", 1, expected_status=1)
+    pilot.apply_scenario("--offline")
+    second = replay_period(pilot)
+    assert compute_saving_ml(first, "operated") > 100e6
+    for case in ("operated", "mesh"):
+        assert compute_saving_ml(second, case) == pytest.approx(compute_saving_ml(first, case), rel=0.04)
+    assert second["gauges"] == first["gauges"]
+    assert list_qualifications(second) == list_qualifications(first)
+
+
+def test_a_driven_gate_that_the_model_lacks_qualifies_the_saving(pilot):  # noqa: F811
+    replay_run(pilot, "")
+    for name in ("city.inp", "sites.csv"):
+        replace_text(pilot.path / name, "G_R6", "NEW_GATE")
+    replay = replay_period(pilot, "--scenario", pilot.scenario)
+    assert replay["missing_assets"] == ["G_R6"] and "missing_assets" in list_qualifications(replay)
+
+
+def test_a_replay_of_a_shadow_period_claims_no_control(pilot):  # noqa: F811
+    fault = format_fault("power_loss", 4200, 900)
+    replay = replay_run(pilot, fault, "shadow")[0]
+    assert replay["controlled_site_count"] == 0
+    assert "interruption" not in list_qualifications(replay)

@@ -52,7 +52,10 @@ std::string describe_spill_error(const PageJson& outfalls) {
                            modelled_ml / 1e6, metered_ml / 1e6);
 }
 
-std::string describe_held_water(const PageJson& passive, const PageJson& controlled) {
+std::string describe_held_water(const PageJson& replay) {
+  const bool is_hypothetical = replay["controlled_site_count"] == 0;
+  const PageJson& passive = replay["cases"]["passive"];
+  const PageJson& controlled = replay["cases"][is_hypothetical ? "mesh" : "operated"];
   const double held_ml =
       controlled["final_storage_ml"].get<double>() - passive["final_storage_ml"].get<double>();
   const double saving_ml =
@@ -60,8 +63,9 @@ std::string describe_held_water(const PageJson& passive, const PageJson& control
   return saving_ml < kMinSpillErrorMl || held_ml <= std::max(kMinSpillErrorMl, kMaxHeldFraction * saving_ml)
              ? ""
              : fmt::format(
-                   "control still holds {:.0f} m3 when the period ends, which may yet spill. End it later.",
-                   held_ml / 1e6);
+                   "control {} {:.0f} m3 when the period ends, so the saving may yet fall or rise. End it "
+                   "later.",
+                   is_hypothetical ? "would still hold" : "still holds", held_ml / 1e6);
 }
 
 }  // namespace
@@ -95,12 +99,16 @@ PageJson list_qualifications(const PageJson& replay) {
       "interruption",
       "control was interrupted in wet weather at {}. The saving allows for that, and takes a PLC that was "
       "not read to have run its own logic.",
-      select_names(sites, "name", [](const PageJson& site) { return site["has_interruption"] == true; }));
+      select_names(sites, "name", [](const PageJson& site) {
+        return site["has_interruption"] == true && site["mode"] != "shadow" && site["mode"] != "local";
+      }));
   add_names("expired_series", "the model's time series {} do not cover the period.",
             replay["expired_series"]);
-  add_text("held_water",
-           describe_held_water(replay["cases"]["passive"],
-                               replay["cases"][replay["controlled_site_count"] == 0 ? "mesh" : "operated"]));
+  add_names(
+      "missing_assets",
+      "the model lacks {}, whose records are left out. Pass the scenario of that period with --scenario.",
+      replay["missing_assets"]);
+  add_text("held_water", describe_held_water(replay));
   return qualifications;
 }
 

@@ -71,7 +71,8 @@ ReplayOutcomes run_cases(const ReplayOptions& options, const ReplayModel& model,
     const auto compute_result = [&, index] {
       City city = model.city;
       city.scenario.seed += index;
-      return nlohmann::json(simulate_controllers(city, commissioning, index == 0 ? grid : FrameGrid()));
+      return nlohmann::json(simulate_controllers(std::move(city), commissioning, model.passive_settings,
+                                                 index == 0 ? grid : FrameGrid()));
     };
     jobs.push_back({fmt::format("mesh.{}", model.city.scenario.seed + index), compute_result});
   }

@@ -161,6 +161,7 @@ PageJson describe_replay(const RecordedPeriod& period, const ReplayModel& model,
                   {"gauges", describe_each(model.gauges, describe_gauge)},
                   {"unmeasured_gauges", model.unmeasured_gauges},
                   {"expired_series", model.expired_series},
+                  {"missing_assets", model.missing_assets},
                   {"sites", describe_sites(model, outcomes.operated.front())}};
   replay["qualifications"] = list_qualifications(replay);
   return replay;

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "analysis/replay/model_rain.h"
+#include "analysis/replay/removed_sites.h"
 #include "analysis/replay/replay_run.h"
 #include "analysis/siting/time_window.h"
 #include "analysis/study/hydrology_pass.h"
@@ -10,6 +11,7 @@
 #include "model/city/rain_gauge_sites.h"
 #include "model/city/text.h"
 #include "model/plant/storm_periods.h"
+#include "operations/deployment/scenario_file.h"
 #include "platform/support/input_error.h"
 #include "simulation/harness/fault_schedule.h"
 #include "simulation/harness/run_directory.h"
@@ -124,9 +126,11 @@ void transfer_settings(const RecordedPeriod& period, ReplayModel& model) {
 
 ReplayModel make_replay_model(const Deployment& deployment, const std::filesystem::path& scenario_path,
                               RecordedPeriod& period) {
-  const DeploymentRecord& record = deployment.get_record();
-  ReplayModel model{load_city(scenario_path.empty() ? std::filesystem::path(record.scenario) : scenario_path,
-                              {.treatment = record.treatment, .skips_rain = true})};
+  ReplayModel model{
+      scenario_path.empty()
+          ? load_applied_city(deployment)
+          : load_city(scenario_path, {.treatment = deployment.get_record().treatment, .skips_rain = true})};
+  model.missing_assets = restore_removed_sites(deployment, period, model.scenario_city);
   make_hydraulics(model.scenario_city, PlantBackend::kNative, PlantUse::kControlled);  // Throws if it cannot.
   double& tip_mm = model.scenario_city.scenario.sensors.rain_tip_mm;
   tip_mm = std::max(tip_mm, find_largest_tip_mm(deployment));

@@ -24,6 +24,7 @@ struct ReplayModel {
   std::vector<RecordedGauge> gauges;
   std::vector<std::string> unmeasured_gauges;
   std::vector<std::string> expired_series;  // The time series in use that do not cover the period.
+  std::vector<std::string> missing_assets;  // The period's sites and actuators that the model lacks.
   std::vector<OperatedMode> modes;          // By the city's site.
   // By time. They number the actuators through all of the city's sites.
   std::vector<ActuatorSetting> operated_settings;

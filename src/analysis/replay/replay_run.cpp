@@ -59,6 +59,58 @@ class SettingPlayer {
   uint32_t sequence_ = 0;
 };
 
+// Keeps the actuator of `order` at the position of `setting` during `range`. A safety limit suspends an
+// override, so an immobile actuator is also locked out once it has got there.
+void append_orders(OperatorEvent order, const ActuatorSetting& setting, TimeRange range, double stroke_s,
+                   std::vector<OperatorEvent>& orders) {
+  constexpr int64_t kDeliveryMs = 60'000;
+  const auto append_order = [&](OperatorAction action, int64_t time_ms) {
+    order.action = action;
+    order.time_s = static_cast<double>(time_ms) / 1000;
+    orders.push_back(order);
+  };
+  const int64_t lockout_ms = range.from_ms + kDeliveryMs + convert_to_ms(stroke_s);
+  const int64_t release_ms = range.to_ms - kDeliveryMs;
+  const bool is_locked_out = setting.cause >= SettingCause::kImmobile && lockout_ms < release_ms;
+  if (is_locked_out) {
+    append_order(OperatorAction::kLockout, lockout_ms);
+    append_order(OperatorAction::kRelease, release_ms);
+  }
+  order.setting = setting.position.value_or(0);
+  for (int64_t time_ms = range.from_ms; time_ms < (is_locked_out ? lockout_ms : range.to_ms);
+       time_ms += kMaxOverrideMs) {
+    order.for_s = static_cast<double>(std::min<int64_t>(range.to_ms - time_ms, kMaxOverrideMs)) / 1000;
+    append_order(OperatorAction::kOverride, time_ms);
+  }
+}
+
+// Each of `settings` holds until the next one of its actuator.
+std::vector<OperatorEvent> convert_to_orders(const City& city, std::span<const ActuatorSetting> settings) {
+  std::vector<OperatorEvent> templates;  // By actuator.
+  for (SiteIndex site = 0; site < city.sites.size(); ++site) {
+    for (uint8_t index = 0; const DrivenLink& actuator : city.sites[site].actuators) {
+      templates.push_back({.asset = city.model.links[actuator.link].name,
+                           .by = "replay",
+                           .site = site,
+                           .actuator_index = index++});
+    }
+  }
+  // After the run, so that no release falls within it.
+  std::vector<int64_t> end_times_ms(templates.size(), convert_to_ms(city.model.options.duration_s + 3600));
+  std::vector<OperatorEvent> orders;
+  for (const ActuatorSetting& setting : std::views::reverse(settings)) {
+    const OperatorEvent& order = templates.at(setting.actuator);
+    int64_t& end_ms = end_times_ms[setting.actuator];
+    const int64_t start_ms = std::clamp<int64_t>(setting.time_ms + kReplayLeadMs, 0, end_ms);
+    if (setting.position) {
+      append_orders(order, setting, {start_ms, end_ms},
+                    city.sites[order.site].actuators[order.actuator_index].limits.gate_stroke_s, orders);
+    }
+    end_ms = start_ms;
+  }
+  return orders;
+}
+
 int64_t sum_pond_peaks_ml(const Plant& plant) {
   int64_t sum_ml = 0;
   for (const StormTotals& storm : plant.get_storm_meter().list_storms()) {
@@ -100,8 +152,9 @@ ReplayOutcome observe_period(const City& city, const Plant& plant, const auto& r
 
 }  // namespace
 
-ReplayOutcome simulate_controllers(const City& city, std::shared_ptr<const Commissioning> commissioning,
-                                   FrameGrid grid) {
+ReplayOutcome simulate_controllers(City city, std::shared_ptr<const Commissioning> commissioning,
+                                   std::span<const ActuatorSetting> settings, FrameGrid grid) {
+  city.scenario.operator_events = convert_to_orders(city, settings);
   const TemporaryDirectory directory;
   Simulation simulation(city, {.output_directory = directory.get_path(), .policy = Policy::kMesh},
                         std::move(commissioning));

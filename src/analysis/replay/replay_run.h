@@ -35,10 +35,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplayOutcome, outflows_ml, ponded_ml, final_
                                    sampled_depths_m)
 
 // `city` starts kReplayLeadMs before the period. The `samples` ascend, and have the city's site indices. With
-// an empty `grid`, no peaks are kept.
-ReplayOutcome simulate_controllers(const City& city, std::shared_ptr<const Commissioning> commissioning,
-                                   FrameGrid grid);
-// Without controllers. The `settings` ascend, and number the actuators through all of the city's sites.
+// an empty `grid`, no peaks are kept. The `settings` ascend, and number the actuators through all of the
+// city's sites. The controllers get them as orders.
+ReplayOutcome simulate_controllers(City city, std::shared_ptr<const Commissioning> commissioning,
+                                   std::span<const ActuatorSetting> settings, FrameGrid grid);
+// Without controllers.
 ReplayOutcome simulate_settings(const City& city, std::span<const ActuatorSetting> settings, FrameGrid grid,
                                 std::span<const LevelSample> samples);
 

@@ -328,6 +328,20 @@ void check_same_assets(const City& city, const City& other) {
   });
 }
 
+ScenarioFiles read_scenario_files(const std::filesystem::path& path, bool skips_rain) {
+  ScenarioFiles files{.scenario_toml = read_scenario_text(path)};
+  const Scenario scenario = read_scenario(path, files.scenario_toml);
+  const auto read_optional = [](const std::filesystem::path& file) {
+    return file.empty() ? std::nullopt : std::optional(read_text_file(file, kMaxDataFileBytes));
+  };
+  files.model_inp = read_text_file(scenario.model_path, kMaxDataFileBytes);
+  files.sites_csv = read_optional(scenario.sites_path);
+  files.rain_csv = skips_rain && !scenario.rain_path.empty() ? "" : read_optional(scenario.rain_path);
+  files.node_limits_csv = read_optional(scenario.node_limits_path);
+  files.commissioning_model_inp = read_optional(scenario.commissioning_model_path);
+  return files;
+}
+
 template <typename Asset>
 std::optional<uint32_t> find_asset(const std::vector<Asset>& assets, std::string_view name) {
   const auto asset = std::ranges::find_if(
@@ -351,23 +365,27 @@ NodeAdjacency::NodeAdjacency(const Model& model)
 }
 
 City load_city(const std::filesystem::path& path, const CityOverrides& overrides) {
-  const Scenario scenario = read_scenario(path);
-  const auto read_optional = [](const std::filesystem::path& file) {
-    return file.empty() ? std::nullopt : std::optional(read_text_file(file, kMaxDataFileBytes));
-  };
-  const auto load_model = [&](const std::filesystem::path& model_path) {
+  return load_city(path, read_scenario_files(path, overrides.skips_rain), overrides);
+}
+
+City load_city(const std::filesystem::path& path, ScenarioFiles files, const CityOverrides& overrides) {
+  const Scenario scenario = read_scenario(path, files.scenario_toml);
+  const auto kept_files = overrides.skips_rain ? std::make_shared<const ScenarioFiles>(files) : nullptr;
+  const auto load_model = [&](const std::filesystem::path& model_path, std::string model_inp) {
     Scenario variant = scenario;
     variant.model_path = model_path;
     if (model_path != scenario.model_path) {
       variant.faults.clear();  // Its rain gauges may stand elsewhere, and commissioning reads no fault.
     }
-    return build_city(std::move(variant), overrides, read_text_file(model_path, kMaxDataFileBytes),
-                      overrides.sites_csv ? overrides.sites_csv : read_optional(scenario.sites_path),
-                      read_optional(scenario.rain_path), read_optional(scenario.node_limits_path));
+    return build_city(std::move(variant), overrides, std::move(model_inp),
+                      overrides.sites_csv ? overrides.sites_csv : files.sites_csv, files.rain_csv,
+                      files.node_limits_csv);
   };
-  City city = load_model(scenario.model_path);
-  if (!scenario.commissioning_model_path.empty()) {
-    City commissioning_city = load_model(scenario.commissioning_model_path);
+  City city = load_model(scenario.model_path, std::move(files.model_inp));
+  city.files = kept_files;
+  if (files.commissioning_model_inp) {
+    City commissioning_city =
+        load_model(scenario.commissioning_model_path, std::move(*files.commissioning_model_inp));
     check_same_assets(city, commissioning_city);
     copy_rain_gauges(city, commissioning_city);
     city.commissioning_city = std::make_shared<City>(std::move(commissioning_city));

@@ -276,11 +276,21 @@ Scenario parse_scenario(std::string_view text, const std::filesystem::path& path
   return scenario;
 }
 
+std::optional<std::string> read_scenario_text(const std::filesystem::path& path) {
+  return equals_ignoring_case(path.extension().native(), ".inp")
+             ? std::nullopt
+             : std::optional(read_text_file(path, kMaxScenarioFileBytes));
+}
+
 Scenario read_scenario(const std::filesystem::path& path) {
-  if (equals_ignoring_case(path.extension().native(), ".inp")) {
+  return read_scenario(path, read_scenario_text(path));
+}
+
+Scenario read_scenario(const std::filesystem::path& path, const std::optional<std::string>& text) {
+  if (!text) {
     return {.path = path, .model_path = path};
   }
-  Scenario scenario = parse_scenario(read_text_file(path, kMaxScenarioFileBytes), path);
+  Scenario scenario = parse_scenario(*text, path);
   if (scenario.model_path.empty()) {
     throw InputError(path, 1, "[network]: the key 'model' is missing");
   }

@@ -229,6 +229,9 @@ bool models_field_devices(const Scenario& scenario);
 
 // Reads a TOML scenario. For a `.inp` file, returns the defaults with that model.
 Scenario read_scenario(const std::filesystem::path& path);
+// The same in two steps. A `.inp` file has no `text`.
+std::optional<std::string> read_scenario_text(const std::filesystem::path& path);
+Scenario read_scenario(const std::filesystem::path& path, const std::optional<std::string>& text);
 
 // As read_scenario, from TOML `text`. `path` appears in messages and locates the files that it names.
 Scenario parse_scenario(std::string_view text, const std::filesystem::path& path = "scenario.toml");

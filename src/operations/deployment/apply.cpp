@@ -8,6 +8,7 @@
 #include "operations/deployment/network_file.h"
 #include "operations/deployment/operations.h"
 #include "operations/deployment/planner.h"
+#include "operations/deployment/scenario_file.h"
 #include "operations/deployment/storage_file.h"
 #include "operations/deployment/store_check.h"
 #include "operations/deployment/store_selector.h"
@@ -61,6 +62,7 @@ class ScenarioChange {
     }
     update_delivered_files();
     save_network(editor_.deployment.get_network_path(), city_);
+    save_scenario_files(editor_.deployment, city_);
     save_storage_plan(editor_.deployment.get_directory(), storage_plan_);
     editor_.deployment.save_record();
     add_historians();

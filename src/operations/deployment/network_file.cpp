@@ -1,15 +1,11 @@
 #include "operations/deployment/network_file.h"
 
-#include "platform/configuration/config_entry.h"
-#include "platform/crypto/keys.h"
-#include "platform/support/input_error.h"
-#include "platform/support/serialiser.h"
+#include "operations/deployment/applied_file.h"
 
 namespace stormmesh {
 namespace {
 
 constexpr uint32_t kNetworkFormatVersion = 1;
-constexpr size_t kMaxNetworkBytes = size_t{1} << 30;
 
 struct SavedNode {
   std::string name;
@@ -43,17 +39,6 @@ struct SavedNetwork {
   }
 };
 
-// Binary, because TOML cannot hold a name that is not UTF-8.
-struct NetworkFile {
-  uint32_t format_version = kNetworkFormatVersion;
-  uint64_t checksum = 0;
-  std::vector<uint8_t> payload;  // A SavedNetwork.
-
-  static void transfer_fields(auto& archive, auto& self) {
-    transfer_values(archive, self.format_version, self.checksum, self.payload);
-  }
-};
-
 }  // namespace
 
 void save_network(const std::filesystem::path& path, const City& city) {
@@ -65,35 +50,21 @@ void save_network(const std::filesystem::path& path, const City& city) {
   for (const Link& link : city.model.links) {
     network.links.push_back({link});
   }
-  NetworkFile file{.payload = encode_message(network)};
-  file.checksum = compute_fingerprint(file.payload);
-  const std::vector<uint8_t> bytes = encode_message(file);
-  write_private_file(path, std::string(bytes.begin(), bytes.end()));
+  save_applied_file(path, kNetworkFormatVersion, network);
 }
 
 City load_network(const std::filesystem::path& path) {
-  const std::string bytes = read_text_file(path, kMaxNetworkBytes);
-  const auto file = decode_message<NetworkFile>(view_as_octets(std::as_bytes(std::span(bytes))));
-  std::optional<SavedNetwork> network;
-  if (file && file->format_version == kNetworkFormatVersion &&
-      file->checksum == compute_fingerprint(file->payload)) {
-    network = decode_message<SavedNetwork>(file->payload);
-  }
-  if (!network) {
-    throw InputError(
-        fmt::format("{}: the file is damaged, or its format version is not {}; `stormmesh apply` rewrites it",
-                    path.string(), kNetworkFormatVersion));
-  }
+  auto network = load_applied_file<SavedNetwork>(path, kNetworkFormatVersion);
   City city;
-  city.treatment_nodes = network->treatment_nodes;
-  for (const SavedNode& saved : network->nodes) {
+  city.treatment_nodes = network.treatment_nodes;
+  for (const SavedNode& saved : network.nodes) {
     Node& node = city.model.nodes.emplace_back();
     node.name = saved.name;
     node.kind = saved.kind;
     node.position = saved.has_position ? std::optional(saved.position) : std::nullopt;
     city.discharge_classes.push_back(saved.discharge);
   }
-  for (SavedLink& saved : network->links) {
+  for (SavedLink& saved : network.links) {
     city.model.links.push_back(std::move(saved.link));
   }
   return city;

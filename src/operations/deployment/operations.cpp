@@ -5,6 +5,7 @@
 #include "operations/deployment/deployment_editor.h"
 #include "operations/deployment/network_file.h"
 #include "operations/deployment/planner.h"
+#include "operations/deployment/scenario_file.h"
 #include "operations/deployment/storage_file.h"
 #include "operations/deployment/upload_routes.h"
 #include "platform/drivers/entropy.h"
@@ -96,6 +97,7 @@ StoragePlan commission_deployment(const City& city, const std::filesystem::path&
   write_private_file(deployment.get_field_settings_path(),
                      settings_path.empty() ? format_default_settings(sites) : settings_text);
   save_network(deployment.get_network_path(), city);
+  save_scenario_files(deployment, city);
   save_storage_plan(directory, storage_plan);
   sync_directory_tree(directory);
   deployment.save_record();

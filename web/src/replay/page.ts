@@ -48,6 +48,12 @@ function createTiles(data: ReplayData, cases: ReplayCase[]): HTMLElement {
   );
 }
 
+/** Names what control adds, from 1 m³. */
+function formatOutfallSpill(volumeMl: number, passiveMl: number): string {
+  const addedMl = volumeMl - passiveMl;
+  return formatM3(volumeMl) + (addedMl >= 1e6 ? ` (${formatM3(addedMl)} more)` : "");
+}
+
 function createRecordSection(
   { outfalls, gauges, unmeasured_gauges }: ReplayData,
   cases: ReplayCase[],
@@ -56,7 +62,7 @@ function createRecordSection(
     .sort((first, second) => second.passive_ml - first.passive_ml)
     .map((outfall) => [
       outfall.name,
-      ...cases.map(({ name }) => formatM3(outfall[`${name}_ml`])),
+      ...cases.map(({ name }) => formatOutfallSpill(outfall[`${name}_ml`], outfall.passive_ml)),
       formatLoggedVolume(outfall.metered_ml, !outfall.is_metered_in_full, 0),
     ]);
   const gaugeRows = gauges.map(({ site, depth_mm, gap_s }) => [
