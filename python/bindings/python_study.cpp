@@ -1,4 +1,5 @@
 // What a Dask worker runs for `stormmesh study --scheduler`. _core.pyi documents the functions.
+#include "analysis/study/source_checksum.h"
 #include "analysis/study/study_directory.h"
 #include "platform/support/temporary_directory.h"
 #include "python_city.h"
@@ -31,6 +32,7 @@ py::tuple run_worker_segment(const PythonCity& city, const std::string& segment_
 void bind_study(py::module_& module) {
   module.def("describe_study_inputs",
              [](const PythonCity& city) { return describe_study_inputs(city.city).dump(); });
+  module.def("get_source_checksum", get_source_checksum);
   module.def("resolve_record_weather", [](PythonCity& city) { resolve_record_weather(city.city); });
   module.def("run_segment", run_worker_segment);
 }

@@ -19,6 +19,9 @@ def require_matching_run(name: str, summaries_json: str, policy: str, extra_s: f
 def describe_study_inputs(city: City) -> str:
     """JSON that identifies the contents of the city's files."""
 
+def get_source_checksum() -> str:
+    """Identifies the source that this module was built from."""
+
 def resolve_record_weather(city: City) -> None:
     """Finds the storms of the whole record, which `run_segment` then gives to each segment."""
 

@@ -11,6 +11,9 @@ CITY_LOCK = threading.Lock()
 @functools.lru_cache(maxsize=1)
 def load_commissioned_city(study_json: str) -> _core.City:
     study = json.loads(study_json)
+    if study["inputs"].pop("source_checksum", None) != _core.get_source_checksum():
+        raise _core.InputError(
+            f"a worker's module {_core.__file__} was built from other source than this stormmesh")
     city = _core.City(study["scenario"], study["seed"], study["duration_h"], study["treatment"])
     if json.loads(_core.describe_study_inputs(city)) != study["inputs"]:
         raise _core.InputError(

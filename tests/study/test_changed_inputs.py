@@ -37,3 +37,32 @@ def test_siting_does_not_resume_after_the_file_of_a_series_has_changed(tmp_path:
     first = run_siting(0.001)
     assert first.returncode == 0, first.stderr
     assert "holds the search of other inputs" in run_siting(0.002).stderr
+
+
+def run_python(code: str, *arguments: object) -> subprocess.CompletedProcess[str]:
+    return subprocess.run([sys.executable, "-B", "-c", code, *map(str, arguments)], capture_output=True,
+                          text=True, env=os.environ | {"PYTHONPATH": str(PACKAGE_DIRECTORY)})
+
+
+@pytest.mark.skipif(not PACKAGE_DIRECTORY.exists(), reason="this build has no Python module")
+@pytest.mark.parametrize("checksum", ["_core.get_source_checksum()", "'of another commit'"])
+def test_a_worker_of_other_source_runs_no_segment(tmp_path: Path, checksum: str) -> None:
+    result = run_python(f"""
+import json, sys
+from stormmesh import _core, _study_worker
+study = dict(scenario=sys.argv[1], seed=None, duration_h=None, treatment=[])
+inputs = json.loads(_core.describe_study_inputs(_core.City(*study.values())))
+_study_worker.load_commissioned_city(json.dumps(dict(study, inputs=dict(inputs, source_checksum={checksum}))))
+""", write_scenario(tmp_path))
+    is_refused = "another" in checksum
+    assert (result.returncode != 0, "built from other source" in result.stderr) == (is_refused, is_refused)
+
+
+@pytest.mark.parametrize("last_point, has_warning", [("24 0.01", True), ("24 0", False), ("999 0.01", False)])
+def test_an_inflow_that_is_cut_off_before_the_run_ends_gets_a_warning(tmp_path: Path, last_point: str,
+                                                                      has_warning: bool) -> None:
+    model = MODEL + f"[TIMESERIES]\nBASE 0 0.01\nBASE {last_point}\n[INFLOWS]\nTANK FLOW BASE\n"
+    command = make_command("check", write_scenario(tmp_path, model))
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 0, result.stderr
+    assert ("The inflow series 'BASE' ends at hour 24.0" in result.stderr) == has_warning

@@ -90,19 +90,22 @@ def add_gates(sites_csv: str, gates: tuple[Gate, ...]) -> str:
     return text.getvalue()
 
 
+def require_unchanged_inputs(study: Study, city: _core.City) -> _core.City:
+    if city.compute_input_checksum() != study.input_checksum:
+        raise _core.InputError(
+            f"{study.scenario}: a worker's copy of this file, or of one that it names, "
+            "differs from the one that the search started with")
+    return city
+
+
 @functools.lru_cache(maxsize=3)
 def prepare_city(study: Study, gates: GateSet, thread_count: int = 1, seed_index: int = 0) -> _core.City:
     """Another seed has its own commissioning, since a new site also shifts the draws of the radio links."""
     if gates is None:
-        city = study.load_city()
-        if city.compute_input_checksum() != study.input_checksum:
-            raise _core.InputError(
-                f"{study.scenario}: a worker's copy of this file, or of one that it names, "
-                "differs from the one that the search started with")
-        return city
+        return require_unchanged_inputs(study, study.load_city())
     seed = (study.seed or 0) ^ REPEAT_SEED_MASK ^ seed_index if seed_index else study.seed
     city = replace(study, seed=seed).load_city(add_gates(prepare_city(study, None).format_sites_csv(), gates))
-    city.commission(thread_count)
+    require_unchanged_inputs(study, city).commission(thread_count)
     return city
 
 

@@ -11,6 +11,7 @@
 #include <map>
 
 #include "analysis/study/segment_executor.h"
+#include "analysis/study/source_checksum.h"
 #include "platform/support/input_error.h"
 
 namespace stormmesh {
@@ -37,11 +38,14 @@ class DaskExecutor final : public SegmentExecutor {
     socket_ = FileDescriptor(ends[0]);
     const FileDescriptor client_end(ends[1]);
     client_.start_job({"the Dask client", [&]() -> json { execute_client(client_end.get(), address); }}, 0);
+    json inputs = describe_study_inputs(city);
+    inputs["source_checksum"] =
+        get_source_checksum();  // Here, a worker of an earlier release compares it too.
     send_request({{"scenario", absolute(city.scenario.path).string()},
                   {"seed", overrides.seed ? json(*overrides.seed) : json()},
                   {"duration_h", overrides.duration_h ? json(*overrides.duration_h) : json()},
                   {"treatment", overrides.treatment},
-                  {"inputs", describe_study_inputs(city)}});
+                  {"inputs", inputs}});
   }
 
   size_t get_slot_count() const override { return slot_count_; }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "core/protocol/link_frame.h"
 #include "model/city/site_graph.h"
@@ -36,6 +37,29 @@ bool is_all_rain_after_run(const Model& model) {
          });
 }
 
+// An inflow is 0 after the last point of its series, as in SWMM. A hydrograph that ends at 0 loses nothing.
+void append_expired_inflows(const Model& model, std::vector<std::string>& warnings) {
+  std::set<uint32_t> indices;
+  for (const ExternalInflow& inflow : model.external_inflows) {
+    if (inflow.series != kNoIndex && !inflow.is_from_interface_file) {
+      indices.insert(inflow.series);
+    }
+  }
+  constexpr double kMinMissingS = 3600;  // An hourly series may lack the point at the end of its last hour.
+  std::erase_if(indices, [&](uint32_t index) {
+    const std::vector<CurvePoint>& points = model.series[index].points;
+    return points.empty() || points.back().y == 0 ||
+           points.back().x + kMinMissingS >= model.options.duration_s;
+  });
+  if (!indices.empty()) {
+    const Curve& series = model.series[*indices.begin()];
+    warnings.push_back(fmt::format(
+        "The inflow series '{}' ends at hour {:.1f} of the run's {:.1f}, and its inflow is 0 from then on{}.",
+        series.name, series.points.back().x / 3600, model.options.duration_s / 3600,
+        indices.size() > 1 ? fmt::format(" ({} series end early)", indices.size()) : ""));
+  }
+}
+
 }  // namespace
 
 std::vector<std::string> list_input_warnings(const City& city, PlantBackend backend) {
@@ -50,6 +74,7 @@ std::vector<std::string> list_input_warnings(const City& city, PlantBackend back
   if (is_all_rain_after_run(model)) {
     warnings.emplace_back("The rain begins after the end of the run.");
   }
+  append_expired_inflows(model, warnings);
   const std::vector<uint32_t> hop_counts = count_hops_to_gateways(city);
   for (size_t site = 0; site < city.sites.size(); ++site) {
     if (hop_counts[site] >= kNoRoute) {
