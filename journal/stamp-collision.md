@@ -15,4 +15,11 @@
 
 **Cost.** A new deployment needs `--test-plc` at each site whose file had changed in the old one.
 
-**What is left.** For one pair of sites in 2,048, a lockout sent through a wrong address still latches the other site's PLC, as it did for every pair at c8044460.
+## Lockouts
+
+For the same pairs, a lockout sent through a wrong address still latched the other site's PLC, and was acknowledged. A stamp that decodes only as another deployment's mark now gets no *lock out* command.
+It is still read and takes releases, because `--test-plc` needs a PLC without orders. So after a new commissioning, such a site's lockouts stay `pending` until its test.
+
+`ConfigMarkTest.AStampThatDecodesAsAnotherDeploymentsMarkTakesReleasesAndNoLockout` failed without the change.
+
+**What is left.** The register has 31 bits, of which the version takes 12. One pair of sites in 524,288 still cannot be told apart.

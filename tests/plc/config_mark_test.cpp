@@ -73,6 +73,19 @@ TEST_F(ConfigMarkTest, AnotherSitesPlcGetsNoWriteAndOneWithOtherCutOutsTakesLock
   }
 }
 
+TEST_F(ConfigMarkTest, AStampThatDecodesAsAnotherDeploymentsMarkTakesReleasesAndNoLockout) {
+  plc->map.site_stamps = {kTestStamp};
+  ASSERT_TRUE(run_version(2));
+  execute_order({.id = 1, .action = OrderAction::kLockout});
+  ASSERT_TRUE(plc->pumps[0].is_locked_out);
+  plc->header.test_stamp = kTestStamp ^ 0x8'0004U;
+  EXPECT_FALSE(run_version(2));
+  execute_order({.id = 2, .target_id = 1});
+  EXPECT_FALSE(plc->pumps[0].is_locked_out);
+  execute_order({.id = 3, .action = OrderAction::kLockout});
+  EXPECT_FALSE(plc->pumps[0].is_locked_out);
+}
+
 TEST_F(ConfigMarkTest, ARefusedMarkBlocksNoCommand) {
   plc->inject_fault = [&](uint16_t address) {
     return address == plc->get_address(kTestStampOffset) ? std::optional(PlcFault{PlcError::kException, 2})

@@ -63,12 +63,11 @@ LevelSwitch decode_level_switch(uint16_t flags) {
   return (flags & PlcActuatorStatus::kFloatFlag) != 0 ? LevelSwitch::kFloat : LevelSwitch::kNone;
 }
 
-// Empty unless `value` is the site's test stamp, bare or with a mark of this deployment. One stamp of another
+// Empty unless `value` is `test_stamp`, bare or with a mark of this deployment. One stamp of another
 // site in 2,048 decodes as a mark of some deployment.
-std::optional<ConfigMark> decode_own_mark(uint32_t value, const RegisterLayout& layout) {
-  const std::optional<ConfigMark> mark = ConfigMark::decode_register(value, layout.test_stamp);
-  const bool is_own =
-      value == layout.test_stamp || (mark && mark->deployment == layout.config_mark.deployment);
+std::optional<ConfigMark> decode_own_mark(uint32_t value, uint32_t test_stamp, const RegisterLayout& layout) {
+  const std::optional<ConfigMark> mark = ConfigMark::decode_register(value, test_stamp);
+  const bool is_own = value == test_stamp || (mark && mark->deployment == layout.config_mark.deployment);
   return is_own ? mark : std::nullopt;
 }
 
@@ -146,8 +145,16 @@ bool PlcIo::is_other_site(const PlcHeader& header) const {
          });
 }
 
+// The mark of another deployment, as which the stamp of one other site in 2,048 decodes too.
+bool PlcIo::may_be_other_site(const PlcHeader& header) const {
+  return header.version == kControlBlockVersion && header.test_stamp % 2 == 1 &&
+         !layout_.site_stamps.empty() && std::ranges::none_of(layout_.site_stamps, [&](uint32_t stamp) {
+           return decode_own_mark(header.test_stamp, stamp, layout_).has_value();
+         });
+}
+
 std::optional<PlcFault> PlcIo::find_defect(const PlcHeader& header) {
-  const std::optional<ConfigMark> mark = decode_own_mark(header.test_stamp, layout_);
+  const std::optional<ConfigMark> mark = decode_own_mark(header.test_stamp, layout_.test_stamp, layout_);
   if (mark && mark->supersedes(layout_.config_mark)) {
     return PlcFault{PlcError::kOutdatedConfig, mark->version, layout_.config_mark.version};
   }
@@ -339,7 +346,7 @@ void PlcIo::store_config_mark() {
   if (!header_ || is_version1()) {
     return;
   }
-  const std::optional<ConfigMark> mark = decode_own_mark(header_->test_stamp, layout_);
+  const std::optional<ConfigMark> mark = decode_own_mark(header_->test_stamp, layout_.test_stamp, layout_);
   const uint32_t value = layout_.config_mark.encode_register(layout_.test_stamp);
   if (mark ? value != header_->test_stamp : actuators_.empty() && value != layout_.test_stamp) {
     has_failed_write_ = false;
@@ -550,6 +557,10 @@ uint32_t PlcIo::convert_to_plc_deadline(int64_t not_after_ms) const {
 
 void PlcIo::send_command(const Command& command) {
   if (defect_ && (command.kind == CommandKind::kSet || command.kind == CommandKind::kOverride)) {
+    return;
+  }
+  // Its latches can be released, as its test requires. A new one could be acknowledged for another actuator.
+  if (command.kind == CommandKind::kLockout && may_be_other_site(header_.value_or(PlcHeader{}))) {
     return;
   }
   const bool is_valid = read_clock_ms() <= command.not_after_ms;

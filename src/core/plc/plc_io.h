@@ -66,6 +66,7 @@ class PlcIo {
   Value decode_control_registers(size_t offset);
   bool is_version1() const { return header_ && header_->version == 1; }
   bool is_other_site(const PlcHeader& header) const;
+  bool may_be_other_site(const PlcHeader& header) const;
   std::optional<PlcFault> find_defect(const PlcHeader& header);
   std::optional<PlcFault> check_header(const PlcHeader& header) const;
   PlcActuatorStatus decode_status(size_t index);
