@@ -11,4 +11,8 @@ Refusing its samples too was rejected: a renamed site would log nothing until it
 
 **Cost.** A renamed site takes no lockout until `--test-plc`.
 
-**What is left.** An untested PLC, and one stamp in 2,048, cannot be told from the site's own. The other PLC's readings are still logged as this site's.
+**One PLC for two sites.** `commission` and `apply` now refuse two sites with one endpoint, unit and control block, if they share a machine or the PLC is in the network of either (its /16, or /24 for 192.x).
+Refusing every repeated address was rejected: sites with a network each may all use 192.168.0.10. There the stamp decides, since the second test replaces the first site's.
+`test_two_sites_cannot_share_the_control_block_of_one_plc` failed before.
+
+**What is left.** An untested PLC cannot be told from the site's own; see also [stamp-collision](stamp-collision.md). The other PLC's readings are still logged as this site's.

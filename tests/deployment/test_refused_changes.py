@@ -25,6 +25,24 @@ def test_an_old_copy_of_the_directory_does_not_undo_a_revocation(running_pilot):
     assert {name: pilot.read_running_config(name) for name in pilot.processes} == configs
 
 
+def test_two_sites_cannot_share_the_control_block_of_one_plc(pilot):
+    field_path = pilot.path / "field.toml"
+    replace_text(field_path, ":5024", ":5023")
+    result = run_program("commission", pilot.scenario, "--field", field_path, "--out", pilot.deployment)
+    assert result.returncode == 2 and ":5023 with control_block 1000, which site" in result.stderr
+    assert not pilot.deployment.exists()
+
+    # Each site has a machine, from which the PLCs' network is routed.
+    replace_text(field_path, r'address = "[\d.]+:74(\d\d)"', r'address = "10.20.0.1\1:7400"')
+    replace_text(field_path, r'tcp = "[\d.]+:', 'tcp = "10.20.1.1:')
+    assert run_program("commission", pilot.scenario, "--field", field_path,
+                       "--out", pilot.deployment).returncode == 2
+
+    # Each site has a network of its own for its PLC.
+    replace_text(field_path, r'tcp = ".*"', 'tcp = "192.168.0.10:502"')
+    pilot.commission()
+
+
 def add_gate_at_dead_site_and_revert_inputs(pilot):
     field_text = (pilot.path / "field.toml").read_text()
     pilot.edit_sites("^N3,G_N3,", "N3,,")

@@ -52,6 +52,18 @@ void use_standard_map(ControllerConfig& config) {
   }
 }
 
+// Sites on different machines may each have a network of their own, in which one address is another device.
+bool has_same_control_block(const ControllerConfig& first, const ControllerConfig& second) {
+  const auto is_in_network_of_plc = [&](const ControllerConfig& config) {
+    const uint32_t plc_ipv4 = config.modbus.tcp.value_or(SocketAddress{}).ipv4;
+    const int host_bit_count = plc_ipv4 >> 24 == 192 ? 8 : 16;
+    return (plc_ipv4 ^ config.program.address.ipv4) >> host_bit_count == 0;
+  };
+  return first.modbus.control_block && first.modbus.control_block == second.modbus.control_block &&
+         (first.program.address.ipv4 == second.program.address.ipv4 || is_in_network_of_plc(first) ||
+          is_in_network_of_plc(second));
+}
+
 // A new size reboots the site, and one added sensor must not reboot every gate on its route.
 void grow_spool(ControllerConfig& config, uint32_t required_capacity) {
   const uint32_t capacity = config.make_site_config().log.spool_capacity;
@@ -86,6 +98,7 @@ class SitePlanner {
     }
     link_sites();
     check_addresses();
+    check_plc_addresses();
     return std::move(configs_);
   }
 
@@ -383,6 +396,22 @@ class SitePlanner {
                 ".address is {} and historian.address is {}; either all addresses or none are loopback",
                 address, format_address(historian)));
       }
+    }
+  }
+
+  void check_plc_addresses() const {
+    std::map<std::string, std::vector<const ControllerConfig*>> sites_by_plc;
+    for (const SiteIndex index : indices_) {
+      const ControllerConfig& config = configs_[index];
+      const std::string plc_name = config.modbus.get_connection().format_name();
+      for (const ControllerConfig* other : sites_by_plc[plc_name]) {
+        if (has_same_control_block(config, *other)) {
+          throw_settings_error(
+              config.name, fmt::format(".modbus is {} with control_block {}, which site {} has too", plc_name,
+                                       config.modbus.control_block.value_or(0), other->name));
+        }
+      }
+      sites_by_plc[plc_name].push_back(&config);
     }
   }
 
