@@ -227,6 +227,15 @@ TEST_F(DashboardTest, AnOrderDoesNotWaitForTheStore) {
   EXPECT_THAT(*response.body, HasSubstr("no order link"));
 }
 
+TEST_F(DashboardTest, AnOrderIsLoggedBeforeItsAnswer) {
+  Dashboard dashboard(std::make_unique<TestSource>(source));
+  testing::internal::CaptureStderr();
+  dashboard.handle_request(
+      {.method = "POST", .target = "/api/orders", .body = R"({"asset": "G\n1", "action": "lockout"})"},
+      {"alice", Role::kOperator});
+  EXPECT_THAT(testing::internal::GetCapturedStderr(), HasSubstr(R"(sending lockout G\n1 by "alice")"));
+}
+
 TEST_F(DashboardTest, ATimeOfArrivalFromBeforeAClockStepIsNotThePresent) {
   write_first_row({.last_received_ms = kNowMs + 7'200'000});
   EXPECT_EQ(read_state()["time_s"], kNowMs / 1000);

@@ -235,6 +235,11 @@ PageJson Dashboard::submit_order(const HttpRequest& request, const Login& login)
         fmt::format("the override was not sent, since it took over {} s to arrive; send it again",
                     kMaxOverrideTransit.count()));
   }
+  const std::string owner_text = order.owner.empty() ? "" : " for the owner " + format_json(order.owner);
+  const std::string asset_json = format_json(order.asset);  // It has not been validated yet.
+  // The historian may store it although this process stops, or gets no answer.
+  log_line("sending {} {} by {}{}", get_order_action_name(order.action),
+           asset_json.substr(1, asset_json.size() - 2), format_json(order.author), owner_text);
   const OrderReceipt receipt = send_order(*source_->open_order_link(), order, acknowledgement_timeout);
   if (receipt.target_id != 0 &&
       (receipt.state == OrderState::kPending || receipt.state == OrderState::kAcknowledged)) {
@@ -242,8 +247,7 @@ PageJson Dashboard::submit_order(const HttpRequest& request, const Login& login)
     sent_releases_[receipt.target_id] = {receipt.order_id, Clock::now() + kSentReleaseLifetime};
   }
   log_line("order {}: {} {} by {}{}", receipt.order_id, get_order_action_name(order.action), order.asset,
-           format_json(order.author),
-           order.owner.empty() ? "" : " for the owner " + format_json(order.owner));
+           format_json(order.author), owner_text);
   return {{"id", receipt.order_id},
           {"asset", order.asset},
           {"author", order.author},
