@@ -30,6 +30,8 @@ class StubHandler(http.server.BaseHTTPRequestHandler):
             status, body = self.server.watcher.send_request(self.path)
             if self.path.startswith("/api/events/"):
                 body = json.dumps(json.loads(body) | self.server.history_changes)
+            elif self.path == "/api/session":
+                body = json.dumps(json.loads(body) | self.server.session_changes)
         self.send_response(status)
         self.end_headers()
         self.wfile.write(body.encode())
@@ -54,6 +56,7 @@ def server(mesh_run):
             http.server.ThreadingHTTPServer(("127.0.0.1", 0), StubHandler) as server:
         server.watcher = watcher
         server.history_changes = {}
+        server.session_changes = {}
         server.is_stopped = False
         server.url = f"http://127.0.0.1:{server.server_port}/"
         alarms = [make_alarm(name, site) for name in ALARM_NAMES for site in range(24)]
@@ -129,6 +132,41 @@ def test_a_lost_connection_is_explained_and_leaves_no_receipt(page, server):
     error = confirm_dialog(page, "crew", "key")
     assert "cannot be reached" in error and "send it again" in error
     assert page.read_text("#order-result") == ""
+
+
+def test_a_lockout_can_be_given_while_the_store_cannot_be_read(page, server):
+    server.state |= {"phase": "waiting", "sites": [], "spills": [], "rain_gauges": [], "orders": [],
+                     "alarms": []}
+    page.open(server.url)
+    page.search_asset(SITE_NAME)
+    page.wait_for_text("#notices", "cannot be read")
+    assert page.find("#order-form").is_displayed()
+    assert review_order(page, "lockout").startswith("Lock out")
+
+
+def test_an_order_waits_for_the_servers_timeout_with_three_historians(page, server):
+    page.open(server.url)
+    page.search_asset(SITE_NAME)
+    page.run_script("""const fetchAll = window.fetch, createSignal = AbortSignal.timeout;
+        AbortSignal.timeout = (timeoutMs) => createSignal(window.lastTimeoutMs = timeoutMs);
+        window.fetch = (path, options) => {
+            window.orderTimeoutMs = path === "api/orders" ? window.lastTimeoutMs : window.orderTimeoutMs;
+            return fetchAll(path, options);
+        };""")
+    review_order(page, "lockout")
+    confirm_dialog(page, "crew", "key")
+    assert page.run_script("return window.orderTimeoutMs") > 3 * 15_000
+
+
+def test_a_dialog_says_that_nothing_was_sent_before_the_page_reloads(page, server):
+    page.open(server.url)
+    page.search_asset(SITE_NAME)
+    review_order(page, "lockout")
+    server.session_changes = {"role": "viewer"}
+    page.wait_for_text("dialog[open] .error", "Nothing was sent. Your login has changed.")
+    assert not page.find("dialog [type=submit]").is_displayed()
+    page.find("dialog .secondary").click()
+    page.wait_for_text("#order-form", "need an operator")
 
 
 def test_a_historian_that_is_catching_up_shows_what_it_knows_and_marks_the_rest(page, server, city_directory):

@@ -2,8 +2,8 @@
 
 /** Short enough that a stopped server shows within 15 s. */
 const READ_TIMEOUT_S = 10;
-/** Longer than the server's own wait for the historian, so that its explanation arrives. */
-const WRITE_TIMEOUT_S = 30;
+/** Longer than the server's wait of 15 s for each of up to three historians, so that its explanation arrives. */
+const WRITE_TIMEOUT_S = 60;
 const CONNECTION_ADVICE = "Check the network, and that stormmesh watch is running.";
 
 /** The server has understood a request, and refused it. */

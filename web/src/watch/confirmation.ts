@@ -61,6 +61,20 @@ export class ConfirmationDialog {
     this.author.value = session.name;
   }
 
+  /** Reloads the page once the dialog is closed, since a dialog that vanishes reads as a stored order. */
+  reloadPage(cause: string): void {
+    if (this.confirmButton.disabled) {
+      return; // The result of the request in flight has yet to show.
+    }
+    if (!this.element.open) {
+      location.reload();
+    } else if (!this.confirmButton.hidden) {
+      this.error.textContent = `${this.error.textContent || "Nothing was sent."} ${cause} Cancel to reload the page.`;
+      this.confirmButton.hidden = true;
+      this.form.onsubmit = (event) => event.preventDefault();
+    }
+  }
+
   open(confirmation: Confirmation): void {
     // While a request is in flight the dialog stays with it, so that its result shows under its own title.
     if (!this.confirmButton.disabled) {

@@ -165,7 +165,7 @@ export class OrderForm {
 
   showState({ phase, orders }: LiveState): void {
     this.orders = orders;
-    this.element.hidden = this.actuators.length === 0 || phase === "ended" || phase === "waiting";
+    this.element.hidden = this.actuators.length === 0 || phase === "ended";
     this.showTargets();
     this.showReceipt();
   }

@@ -47,6 +47,7 @@ class DashboardPage {
   private readonly rainCard: HTMLElement;
   private readonly permits: PermitCard;
   private readonly networkId: string;
+  private readonly dialog: ConfirmationDialog;
   private readonly selection: Selection;
   private readonly workspace: Workspace;
   private readonly alarmList: AlarmList;
@@ -75,7 +76,7 @@ class DashboardPage {
   ) {
     const { run, network, network_id, max_override_s, max_author_bytes } = data;
     this.networkId = network_id;
-    const dialog = new ConfirmationDialog(max_author_bytes, session);
+    const dialog = (this.dialog = new ConfirmationDialog(max_author_bytes, session));
     const section = createElement("section", {}, this.notices, this.tiles);
     const glossary = createGlossary([
       "Unreachable",
@@ -145,11 +146,11 @@ class DashboardPage {
         fetchJson<Session>("api/session"),
       ]);
       if (state.network_id !== this.networkId) {
-        location.reload();
+        this.dialog.reloadPage("The list of sites has changed.");
         throw new Error("The list of sites has changed. Reload this page.");
       }
       if (JSON.stringify(session) !== JSON.stringify(this.session)) {
-        location.reload();
+        this.dialog.reloadPage("Your login has changed.");
         throw new Error("Your login has changed. Reload this page.");
       }
       this.state = state;
@@ -158,7 +159,7 @@ class DashboardPage {
     } catch (error) {
       this.connectionError = getErrorMessage(error);
       // An open dialog may show that an order was not sent, or be about to renew the session.
-      if (error instanceof LoginError && !document.querySelector("dialog[open]")) {
+      if (error instanceof LoginError && !this.dialog.element.open) {
         location.reload();
       }
     }
