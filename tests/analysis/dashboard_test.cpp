@@ -218,6 +218,17 @@ TEST_F(DashboardTest, AnOverrideThatHasWaitedInTransitIsNotSent) {
   EXPECT_THAT(*dashboard.handle_request(request, login).body, HasSubstr("no order link"));
 }
 
+TEST_F(DashboardTest, AnOverrideWithTheClockOfAnotherWatchIsMisdirected) {
+  Dashboard dashboard(std::make_unique<TestSource>(source));
+  const std::string body = format_json({{"asset", "G"},
+                                        {"action", "override"},
+                                        {"setting", 0},
+                                        {"duration_s", 60},
+                                        {"given", {{"clock_id", "another"}, {"time_us", 0}}}});
+  EXPECT_EQ(dashboard.handle_request({.method = "POST", .target = "/api/orders", .body = body}, {"alice", Role::kOperator}).status,
+            kMisdirectedStatus);
+}
+
 TEST_F(DashboardTest, AnOrderDoesNotWaitForTheStore) {
   source.observe_store_access = [] { ADD_FAILURE() << "a frozen server would block this order"; };
   Dashboard dashboard(std::make_unique<TestSource>(source));

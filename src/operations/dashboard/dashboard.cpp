@@ -27,6 +27,8 @@ constexpr std::chrono::seconds kSiteHistoryLifetime{2};
 constexpr std::chrono::seconds kStoreTimeout{30};
 // A later override takes longer than this to be given and confirmed, once a client has given up.
 constexpr std::chrono::seconds kMaxOverrideTransit{10};
+// A lockout or a release is sent for this long, even if its client has not waited for the answer.
+constexpr std::chrono::seconds kClosedClientDelay{1};
 constexpr std::string_view kStatePath = "/api/state";
 constexpr std::string_view kMetricsPath = "/metrics";
 constexpr std::string_view kEventsPath = "/api/events/";
@@ -223,13 +225,14 @@ HttpResponse Dashboard::obtain_site_history(const HttpRequest& request, const Lo
 PageJson Dashboard::submit_order(const HttpRequest& request, const Login& login) {
   const auto [order, acknowledgement_timeout, age, has_foreign_clock] =
       parse_order_request(request.body, login);
-  if (order.action == OrderAction::kRelease && order.target_id == 0 && has_foreign_clock) {
-    throw MisdirectedError(
+  const bool is_override = order.action == OrderAction::kOverride;
+  if (has_foreign_clock && (is_override || (order.action == OrderAction::kRelease && order.target_id == 0))) {
+    throw MisdirectedError(fmt::format(
         "order refused: its `given` is on the clock of another `watch`, so it does not show how long it has "
-        "waited. Send it again, or name the order to end, as `order` or --order");
+        "waited. Send it again{}", is_override ? "" : ", or name the order to end, as `order` or --order"));
   }
   // The check of a password may have taken its time since the arrival.
-  if (order.action == OrderAction::kOverride && age &&
+  if (is_override && age &&
       *age - (Clock::now() - request.arrival_time) > kMaxOverrideTransit) {
     throw std::runtime_error(
         fmt::format("the override was not sent, since it took over {} s to arrive; send it again",
@@ -240,7 +243,11 @@ PageJson Dashboard::submit_order(const HttpRequest& request, const Login& login)
   // The historian may store it although this process stops, or gets no answer.
   log_line("sending {} {} by {}{}", get_order_action_name(order.action),
            asset_json.substr(1, asset_json.size() - 2), format_json(order.author), owner_text);
-  const OrderReceipt receipt = send_order(*source_->open_order_link(), order, acknowledgement_timeout);
+  // The historian takes each repeat as proof that the operator has given no later order.
+  const auto is_cancelled = [&, end_time = Clock::now() + kClosedClientDelay] {
+    return (is_override || Clock::now() >= end_time) && request.has_client_closed();
+  };
+  const OrderReceipt receipt = send_order(*source_->open_order_link(), order, acknowledgement_timeout, is_cancelled);
   if (receipt.target_id != 0 &&
       (receipt.state == OrderState::kPending || receipt.state == OrderState::kAcknowledged)) {
     const std::lock_guard lock(snapshot_mutex_);

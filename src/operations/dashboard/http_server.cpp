@@ -3,6 +3,8 @@
 // Boost 1.74's Asio uses std::exchange without including this header.
 #include <utility>
 //
+#include <poll.h>
+
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <boost/asio/ssl.hpp>
@@ -189,10 +191,16 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
                              .body = request.body(),
                              .peer_address = peer_address_,
                              .is_tls = kIsTls,
-                             .arrival_time = arrival_time});
+                             .arrival_time = arrival_time,
+.has_client_closed = [this] { return has_client_closed(); }});
     } catch (const std::exception& error) {
       return make_text_response(500, error.what());
     }
+  }
+
+  bool has_client_closed() {
+    pollfd entry{.fd = get_lowest_layer(stream_).socket().native_handle(), .events = POLLRDHUP};
+    return poll(&entry, 1, 0) > 0;
   }
 
   void write_response(const HttpResponse& response, bool keeps_alive) {

@@ -28,6 +28,8 @@ struct HttpRequest {
   std::string peer_address;
   bool is_tls = false;
   std::chrono::steady_clock::time_point arrival_time = std::chrono::steady_clock::now();
+  // Whether the client has closed its side of the connection. Call it only until the handler returns.
+  std::function<bool()> has_client_closed = [] { return false; };
 
   std::string_view get_path() const { return std::string_view(target).substr(0, target.find('?')); }
 };

@@ -40,7 +40,7 @@ OrderSubmission make_submission(const OperatorOrder& order) {
 }  // namespace
 
 OrderReceipt send_order(OrderLink& link, const OperatorOrder& order,
-                        std::chrono::milliseconds acknowledgement_timeout) {
+                        std::chrono::milliseconds acknowledgement_timeout, const std::function<bool()>& is_cancelled) {
   OrderExchange exchange(make_submission(order), order.is_age_known);
   const std::optional<OrderAnswer>& answer = exchange.get_answer();
   const int64_t start_us = read_monotonic_us();
@@ -58,6 +58,12 @@ OrderReceipt send_order(OrderLink& link, const OperatorOrder& order,
            ((answer && answer->is_replicated) || now_us - queued_us >= timeout_us);
   };
   for (int64_t retry_us = 0; !exchange.is_finished() && !has_timed_out();) {
+    if (is_cancelled()) {
+      if (answer && answer->order_id != 0) {
+        break;
+      }
+      throw std::runtime_error("the client has closed its connection, so the order may not be stored");
+    }
     if (read_monotonic_us() >= retry_us) {
       retry_us = read_monotonic_us() + kRetryPeriodUs;
       link.send_submission(exchange.make_submission(read_age_ms()));

@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <string>
 
 #include "core/protocol/order.h"
@@ -34,11 +35,12 @@ struct OrderReceipt {
 };
 
 // Returns once the order is durable at the historian and at a gateway, and either it is in force or
-// `acknowledgement_timeout` has passed.
+// `acknowledgement_timeout` has passed. It sends no further repeat once `is_cancelled` returns true.
 //
 // Throws InputError for an order that the historian refuses; and std::runtime_error if the historian does not
 // answer, cannot judge the order yet, or no gateway confirms a copy.
 OrderReceipt send_order(OrderLink& link, const OperatorOrder& order,
-                        std::chrono::milliseconds acknowledgement_timeout = {});
+                        std::chrono::milliseconds acknowledgement_timeout = {},
+const std::function<bool()>& is_cancelled = [] { return false; });
 
 }  // namespace stormmesh

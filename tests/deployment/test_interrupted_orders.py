@@ -1,0 +1,36 @@
+"""`watch` stops sending an order whose client has gone, since the operator may have given a later one."""
+
+import json
+import socket
+from urllib.parse import urlsplit
+
+import pytest
+from login_client import add_accounts, run_command, start_watch
+
+from conftest import TIMEOUT_S
+
+
+def post_order_and_close(url: str, token: str, order: dict[str, object]) -> str:
+    """Closes only the sending side, and returns the response."""
+    address, body = urlsplit(url), json.dumps(order)
+    with socket.create_connection((address.hostname, address.port), TIMEOUT_S) as connection:
+        connection.sendall(f"POST /api/orders HTTP/1.1\r\nHost: {address.netloc}\r\n"
+                           f"Authorization: Bearer {token}\r\nContent-Length: {len(body)}\r\n\r\n"
+                           f"{body}".encode())
+        connection.shutdown(socket.SHUT_WR)
+        with connection.makefile() as response:
+            return response.read()
+
+
+@pytest.mark.parametrize("action", ["override", "lockout"])
+def test_an_order_whose_client_has_closed_is_not_stored_later(running_pilot, action):
+    pilot = running_pilot
+    add_accounts(pilot.deployment, alice="operator")
+    token = run_command("token", "add", pilot.deployment, "alice", "script").strip()
+    with start_watch(pilot.deployment) as url:
+        pilot.kill_program("historian")
+        order = {"asset": "G_R2", "action": action, "setting": 0.1, "duration_s": 86_400, "wait_s": 3600}
+        assert "the client has closed its connection" in post_order_and_close(url, token, order)
+        pilot.start_program("historian")
+        run_command("lockout", url, "G_R6", "--wait-s", TIMEOUT_S / 2, token=token)
+    assert pilot.query("SELECT count(*) FROM orders") == [(1,)]
