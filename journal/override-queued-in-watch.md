@@ -6,6 +6,8 @@
 
 **Fix.** The page sends it, and `watch` drops an override that took over 10 s to arrive. Adding that time to the transit at the historian would only have delayed the override: that window moves with the present.
 
-**Not covered.** A script that sends no `given`, and a proxy that passes the request to another `watch` than the one whose clock was read.
+**Behind a balancing proxy (XC2).** A tester showed that round robin always sends the clock's request and the order to different processes, so the check never applied.
+An override with another process's clock now gets status 421, as a release does, and the page repeats it. The test is `AnOverrideWithTheClockOfAnotherWatchIsMisdirected`; the page's repeat has none.
+A script that sends no `given` is covered only if [it closes its connection](watch-repeated-an-interrupted-order.md).
 
 **Test.** `DashboardTest.AnOverrideThatHasWaitedInTransitIsNotSent`.

@@ -225,7 +225,10 @@ TEST_F(DashboardTest, AnOverrideWithTheClockOfAnotherWatchIsMisdirected) {
                                         {"setting", 0},
                                         {"duration_s", 60},
                                         {"given", {{"clock_id", "another"}, {"time_us", 0}}}});
-  EXPECT_EQ(dashboard.handle_request({.method = "POST", .target = "/api/orders", .body = body}, {"alice", Role::kOperator}).status,
+  EXPECT_EQ(dashboard
+                .handle_request({.method = "POST", .target = "/api/orders", .body = body},
+                                {"alice", Role::kOperator})
+                .status,
             kMisdirectedStatus);
 }
 

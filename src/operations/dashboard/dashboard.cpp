@@ -229,11 +229,11 @@ PageJson Dashboard::submit_order(const HttpRequest& request, const Login& login)
   if (has_foreign_clock && (is_override || (order.action == OrderAction::kRelease && order.target_id == 0))) {
     throw MisdirectedError(fmt::format(
         "order refused: its `given` is on the clock of another `watch`, so it does not show how long it has "
-        "waited. Send it again{}", is_override ? "" : ", or name the order to end, as `order` or --order"));
+        "waited. Send it again{}",
+        is_override ? "" : ", or name the order to end, as `order` or --order"));
   }
   // The check of a password may have taken its time since the arrival.
-  if (is_override && age &&
-      *age - (Clock::now() - request.arrival_time) > kMaxOverrideTransit) {
+  if (is_override && age && *age - (Clock::now() - request.arrival_time) > kMaxOverrideTransit) {
     throw std::runtime_error(
         fmt::format("the override was not sent, since it took over {} s to arrive; send it again",
                     kMaxOverrideTransit.count()));
@@ -247,7 +247,8 @@ PageJson Dashboard::submit_order(const HttpRequest& request, const Login& login)
   const auto is_cancelled = [&, end_time = Clock::now() + kClosedClientDelay] {
     return (is_override || Clock::now() >= end_time) && request.has_client_closed();
   };
-  const OrderReceipt receipt = send_order(*source_->open_order_link(), order, acknowledgement_timeout, is_cancelled);
+  const OrderReceipt receipt =
+      send_order(*source_->open_order_link(), order, acknowledgement_timeout, is_cancelled);
   if (receipt.target_id != 0 &&
       (receipt.state == OrderState::kPending || receipt.state == OrderState::kAcknowledged)) {
     const std::lock_guard lock(snapshot_mutex_);

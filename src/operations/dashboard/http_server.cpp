@@ -192,7 +192,7 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
                              .peer_address = peer_address_,
                              .is_tls = kIsTls,
                              .arrival_time = arrival_time,
-.has_client_closed = [this] { return has_client_closed(); }});
+                             .has_client_closed = [this] { return has_client_closed(); }});
     } catch (const std::exception& error) {
       return make_text_response(500, error.what());
     }

@@ -11,7 +11,8 @@
 namespace stormmesh {
 
 inline constexpr std::string_view kClockPath = "/api/clock";
-// For a release by name whose `given` is on the clock of another process. Nothing has been sent.
+// For an override or a release by name whose `given` is on the clock of another process. Nothing has been
+// sent.
 inline constexpr unsigned kMisdirectedStatus = 421;
 
 // The answer at kClockPath: the id of this process's clock, and its time.

@@ -40,7 +40,8 @@ OrderSubmission make_submission(const OperatorOrder& order) {
 }  // namespace
 
 OrderReceipt send_order(OrderLink& link, const OperatorOrder& order,
-                        std::chrono::milliseconds acknowledgement_timeout, const std::function<bool()>& is_cancelled) {
+                        std::chrono::milliseconds acknowledgement_timeout,
+                        const std::function<bool()>& is_cancelled) {
   OrderExchange exchange(make_submission(order), order.is_age_known);
   const std::optional<OrderAnswer>& answer = exchange.get_answer();
   const int64_t start_us = read_monotonic_us();

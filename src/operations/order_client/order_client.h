@@ -39,8 +39,8 @@ struct OrderReceipt {
 //
 // Throws InputError for an order that the historian refuses; and std::runtime_error if the historian does not
 // answer, cannot judge the order yet, or no gateway confirms a copy.
-OrderReceipt send_order(OrderLink& link, const OperatorOrder& order,
-                        std::chrono::milliseconds acknowledgement_timeout = {},
-const std::function<bool()>& is_cancelled = [] { return false; });
+OrderReceipt send_order(
+    OrderLink& link, const OperatorOrder& order, std::chrono::milliseconds acknowledgement_timeout = {},
+    const std::function<bool()>& is_cancelled = [] { return false; });
 
 }  // namespace stormmesh

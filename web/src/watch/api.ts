@@ -4,6 +4,9 @@
 const READ_TIMEOUT_S = 10;
 /** Longer than the server's wait of 15 s for each of up to three historians, so that its explanation arrives. */
 const WRITE_TIMEOUT_S = 60;
+/** A balancing proxy has passed an order to another server than the one whose clock it has. */
+const MISDIRECTED_STATUS = 421;
+const MAX_ATTEMPT_COUNT = 20;
 const CONNECTION_ADVICE = "Check the network, and that stormmesh watch is running.";
 
 /** The server has understood a request, and refused it. */
@@ -22,8 +25,11 @@ async function sendRequest<Result>(
   let response: Response;
   let text: string;
   try {
-    response = await fetch(path, { ...options, signal });
-    text = await response.text();
+    let attemptCount = 0;
+    do {
+      response = await fetch(path, { ...options, signal });
+      text = await response.text();
+    } while (response.status === MISDIRECTED_STATUS && ++attemptCount < MAX_ATTEMPT_COUNT);
   } catch {
     const cause = signal.aborted ? `did not answer within ${timeoutS} s` : "cannot be reached";
     throw new Error(`The dashboard's server ${cause}. ${advice}`);

@@ -1,0 +1,14 @@
+# `watch` went on sending an order whose command had been interrupted (XC1)
+
+**Found by** a tester. With the historian down, the operator pressed Ctrl-C on an override and gave a release to be sure. The release was acknowledged, and the override then started for its whole day, at 3 of 5 gates.
+
+**Cause.** `watch` repeats an order for its `wait_s`, and nothing told it that the client had gone. The historian takes a repeat as proof that the operator is still waiting.
+
+**Fix.** Before each repeat, `watch` polls the client's socket, and stops once that is closed. Ctrl-C now means the same with a URL as with `DIR`.
+
+A closed connection cannot be told from one whose client has only shut its sending side and still reads. An override is dropped in both cases. Any other order is sent for one second first,
+so that such a client can still lock out. Sending a lockout to the end would be the safe direction, but it could latch after its own acknowledged release.
+
+**Not covered.** A client that vanishes without closing, as in a network cut.
+
+**Test.** `test_an_order_whose_client_has_closed_is_not_stored_later`. On the old programs its request gets no answer. The tester's script passes.
