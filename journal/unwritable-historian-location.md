@@ -8,4 +8,4 @@
 
 **Test.** `test_a_watch_that_cannot_save_the_location_follows_keys_and_accounts`.
 
-**Left open.** The write is not retried until `watch` restarts. Until then another command on that copy, such as `backup`, does not follow a rotation.
+The first fix did not retry the write, so another command on that copy, such as `backup`, followed no rotation until `watch` restarted. Each exchange now retries it, and the test waits for the file.

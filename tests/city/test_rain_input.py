@@ -337,3 +337,24 @@ def test_a_missing_period_of_a_noaa_file_counts_if_it_began_before_the_run() -> 
 def test_swmm_gets_the_first_row_of_a_file_with_a_byte_order_mark() -> None:
     write_rain_file("\ufeffA 2024 6 1 0 0 3\r\nA 2024 6 1 0 5 2")
     assert simulate_depth_mm("swmm") == pytest.approx(5, rel=0.02)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="README.md, Known issues")
+def test_a_converted_flag_is_not_read_as_a_day_of_rain() -> None:
+    """39.37 in is the flag 999.9 mm."""
+    write_rain_csv([(0, 0.1), (MINUTES_PER_DAY, 39.37), (2 * MINUTES_PER_DAY, 0.2)],
+                   'duration_h = 72\nrain_unit = "in"\nrain_hold_s = 86400\n')
+    result = subprocess.run([os.environ["STORMMESH_PROGRAM"], "check", "city.toml"], capture_output=True,
+                            text=True)
+    if result.returncode == 0 and "warning" not in result.stderr:
+        pytest.fail(f"{parse_depth_mm(result.stdout)} mm are taken for rain")
+
+
+@needs_swmm
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="README.md, Known issues")
+def test_p3_holds_on_swmm() -> None:
+    write_scenario(MODEL, "")
+    simulate_depth_mm("swmm")
+    verdict = json.loads(Path("run/summary.json").read_text())["promises"]["P3"]["verdict"]
+    if verdict != "held":
+        pytest.fail(f"the verdict is {verdict}")

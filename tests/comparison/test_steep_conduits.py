@@ -25,8 +25,9 @@ def make_model(conduit_count: int) -> str:
     return model
 
 
-def measure_stored_m3(model: str, plant: str, storm_keys: str = "") -> float:
-    scenario = write_scenario(model=model, rain="0,5\n200,0", tables=storm_keys + SHUT_GATE.format(20_000))
+def measure_stored_m3(model: str, plant: str, storm_keys: str = "", sites: str = "") -> float:
+    scenario = write_scenario(model=model, rain="0,5\n200,0", tables=storm_keys + SHUT_GATE.format(20_000),
+                              sites=sites)
     run_program("run", scenario, "--out", "run", "--force", "--plant", plant)
     water = json.loads(Path("run/summary.json").read_text())["water"]
     return float(water["inflow_ml"] - water["treated_ml"] - water["river_spill_ml"] - water["flood_ml"]) / 1e6
@@ -46,3 +47,14 @@ def test_a_split_keeps_elevation_offsets_losses_and_a_warm_up(plant: str) -> Non
              + "[OPTIONS]\nLINK_OFFSETS ELEVATION\n[LOSSES]\nC1 0.5 1 0.3\n")
     assert measure_stored_m3(model, plant, "warmup_h = 1\n") == pytest.approx(
         measure_stored_m3(make_model(1), plant), rel=0.02)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="README.md, Known issues")
+def test_a_steep_conduit_stores_no_more_beside_a_large_tank() -> None:
+    """The empty tank makes the conduit's excess a small part of the city's storage."""
+    tank = ("[STORAGE]\nT2 30 4 0 FUNCTIONAL 0 0 10000 0 0\n[ORIFICES]\nG2 T2 T1 SIDE 0 0.65 NO 0\n"
+            "[XSECTIONS]\nG2 CIRCULAR 0.1 0 0 0\n")
+    whole_m3, split_m3 = (measure_stored_m3(make_model(count) + tank, "native", sites="T2,G2,3\n")
+                          for count in (1, 20))
+    if whole_m3 != pytest.approx(split_m3, rel=0.2):
+        pytest.fail(f"it stores {whole_m3:.0f} m3, and {split_m3:.0f} m3 when it is split")

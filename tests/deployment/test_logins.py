@@ -419,3 +419,29 @@ def test_a_new_deployment_takes_no_accounts_from_its_historians_earlier_one(pilo
     old_copy.write_text(old_text)
     pilot.start_program("historian")
     assert "trainee" not in wait_until(list_confirmed_accounts)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="README.md, Known issues")
+def test_a_removal_on_another_machine_during_an_outage_reaches_the_historian(pilot, tmp_path):
+    pilot.commission()
+    add_accounts(pilot.deployment, alice="operator")
+    other_machine = shutil.copytree(pilot.deployment, tmp_path / "copy")
+    run_command("account", "remove", other_machine, "alice")
+    pilot.start_program("historian")
+    wait_until(lambda: run_command("account", "list", pilot.deployment) and get_replica_path(pilot).exists())
+    if "alice" in run_command("account", "list", pilot.deployment):
+        pytest.fail("the removed account is still valid")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="README.md, Known issues")
+def test_a_restore_revives_no_removed_account(running_pilot):
+    pilot = running_pilot
+    add_accounts(pilot.deployment, alice="operator", bob="operator")
+    pilot.run_command("backup", pilot.path / "backup.sqlite")
+    run_command("account", "remove", pilot.deployment, "bob")
+    lose_historian_disk(pilot)
+    pilot.run_command("restore", pilot.path / "backup.sqlite", *OWN_STORE)
+    accounts = run_command("account", "list", pilot.deployment)
+    assert "alice" in accounts
+    if "bob" in accounts:
+        pytest.fail("the removed account is valid again")

@@ -110,6 +110,8 @@ def test_a_watch_that_cannot_save_the_location_follows_keys_and_accounts(pilot: 
         run_command("account", "remove", pilot.deployment, "leaver")
         wait_until(lambda: read_status(url, leaver_token)[0] == 401)
         assert "acknowledged" in send_lockout(url, "G_R2", crew_token)
+        (installed_copy / "historian.location").rmdir()
+        wait_until((installed_copy / "historian.location").is_file)
 
 
 def test_a_watch_without_a_historians_file_says_that_its_copy_is_old(pilot: Pilot) -> None:  # noqa: F811

@@ -161,3 +161,13 @@ def test_a_replay_of_a_shadow_period_claims_no_control(pilot):  # noqa: F811
     replay = replay_run(pilot, fault, "shadow")[0]
     assert replay["controlled_site_count"] == 0
     assert "interruption" not in list_qualifications(replay)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="README.md, Known issues")
+def test_an_error_of_the_models_runoff_leaves_the_saving_right(pilot):  # noqa: F811
+    true_saving_ml = compute_saving_ml(replay_run(pilot, "")[0], "operated")
+    model_path = pilot.path / "city.inp"
+    replace_text(model_path, r"^(\S+ RG\d \S+ )([\d.]+)", lambda match: f"{match[1]}{0.8 * float(match[2])}")
+    saving_ml = compute_saving_ml(replay_period(pilot, "--scenario", pilot.scenario), "operated")
+    if saving_ml != pytest.approx(true_saving_ml, rel=0.04):
+        pytest.fail(f"the saving is {saving_ml} ml; expected {true_saving_ml}")

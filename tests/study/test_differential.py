@@ -58,3 +58,12 @@ def test_each_outfall_agrees_at_the_tolerance_of_a_large_city(tmp_path: Path, se
     run_unbroken(scenario, tmp_path / "unbroken", "passive")
     run_program("study", scenario, "--out", tmp_path / "study", "--jobs", 2, "--cut-tolerance-percent", 0.5)
     assert_same_spills(tmp_path / "study", tmp_path / "unbroken", 0.01)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md, Known issues")
+def test_a_parallel_study_keeps_the_phase_of_its_pumps(tmp_path: Path) -> None:
+    """CSO1 spills 63 m3 in the first year of the study, and 85 m3 in that of the unbroken run."""
+    scenario = write_town(tmp_path, 129)
+    run_unbroken(scenario, tmp_path / "unbroken", "passive")
+    run_program("study", scenario, "--out", tmp_path / "study", "--jobs", 2, "--cut-tolerance-percent", 0.5)
+    assert_same_spills(tmp_path / "study", tmp_path / "unbroken", 0.01)

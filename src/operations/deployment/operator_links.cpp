@@ -25,20 +25,32 @@ constexpr int64_t kAnswerTimeoutUs = 1'000'000;
 std::mutex unsaved_paths_mutex;
 std::map<std::filesystem::path, std::filesystem::path> unsaved_paths;
 
-void keep_path(const std::filesystem::path& directory, const std::filesystem::path& path) {
+std::filesystem::path read_saved_path(const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / kLocationFileName;
+  return access(path.c_str(), R_OK) == 0 && is_regular_file(path) ? read_text_file(path, kMaxConfigBytes)
+                                                                  : "";
+}
+
+// Returns false if `path` is kept only in memory.
+bool keep_path(const std::filesystem::path& directory, const std::filesystem::path& path) {
   std::error_code ignored;
   // A historian that runs from `directory` itself keeps it current.
-  if (equivalent(directory, path.parent_path(), ignored) || read_kept_path(directory) == path) {
-    return;
+  if (equivalent(directory, path.parent_path(), ignored)) {
+    return true;
   }
   try {
-    write_private_file(directory / kLocationFileName, path.native());
+    if (read_saved_path(directory) != path) {
+      write_private_file(directory / kLocationFileName, path.native());
+    }
     const std::lock_guard lock(unsaved_paths_mutex);
     unsaved_paths.erase(directory);
+    return true;
   } catch (const std::runtime_error& error) {
-    log_line("warning: {} is kept only in memory: {}", kLocationFileName, error.what());
     const std::lock_guard lock(unsaved_paths_mutex);
-    unsaved_paths[directory] = path;
+    if (std::exchange(unsaved_paths[directory], path) != path) {
+      log_line("warning: {} is kept only in memory: {}", kLocationFileName, error.what());
+    }
+    return false;
   }
 }
 
@@ -51,9 +63,7 @@ std::filesystem::path read_kept_path(const std::filesystem::path& directory) {
       return entry->second;
     }
   }
-  const std::filesystem::path path = directory / kLocationFileName;
-  return access(path.c_str(), R_OK) == 0 && is_regular_file(path) ? read_text_file(path, kMaxConfigBytes)
-                                                                  : "";
+  return read_saved_path(directory);
 }
 
 std::optional<HistorianConfig> find_rotated_config(const std::filesystem::path& directory,
@@ -130,13 +140,11 @@ OperatorLinks::Location OperatorLinks::locate_historian_file() {
       }
     });
   }
-  if (!readable_path.empty()) {
-    keep_path(directory_, readable_path);
-  }
+  const bool is_kept = !readable_path.empty() && keep_path(directory_, readable_path);
   if (key_generation > read_links().max_key_generation) {
     return Location::kUnreadableWithLaterKeys;
   }
-  return readable_path.empty() ? Location::kUnknown : Location::kReadable;
+  return is_kept ? Location::kReadable : Location::kUnknown;
 }
 
 }  // namespace stormmesh
