@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <deque>
+#include <numeric>
 
 #include "common/postgres_server.h"
 #include "common/reported_backup.h"
@@ -45,24 +46,56 @@ class PeerCopyTest : public testing::TestWithParam<std::string> {
                         ReportingMode{WireReader(message).read<PollHeader>().mode}.historian_boot;
                   }
                 },
-            .boot_ms = now_ms,
+            .boot_ms = get_clock_ms(index),
             .replica_block_count = 0,
             .historian_index = index,
-            .peer_indices = {1 - index},
+            .peer_indices = list_peer_indices(index),
             .send_to_peer =
-                [this](size_t peer_index, std::span<const uint8_t> message) {
+                [this, index](size_t peer_index, std::span<const uint8_t> message) {
                   EXPECT_LE(message.size(), kMaxBackhaulSize);
-                  datagrams.emplace_back(peer_index, std::vector(message.begin(), message.end()));
+                  datagrams.emplace_back(peer_index, index, std::vector(message.begin(), message.end()));
                 }});
+  }
+
+  int64_t get_clock_ms(size_t index) const { return now_ms + clock_leads_ms[index]; }
+
+  std::vector<size_t> list_peer_indices(size_t index) const {
+    std::vector<size_t> indices(historians.size());
+    std::iota(indices.begin(), indices.end(), 0);
+    std::erase(indices, index);
+    return indices;
+  }
+
+  // A status of the gateway that reaches only one historian, `delay_ms` after its date.
+  void send_level(size_t index, uint32_t depth_mm, int64_t delay_ms = 0) {
+    StatusEntryBuffer buffer;
+    const size_t size = encode_status_entry({0, get_clock_ms(index) - delay_ms, Status{depth_mm}}, false, buffer);
+    const std::vector entry = add_item_tag(std::span(buffer).first(size), derive_site_key_ring({}, 0));
+    const uint8_t sequence = ++report_counts[index];
+    std::array<uint8_t, kMaxBackhaulSize> report{};
+    WireWriter writer(report);
+    writer.write(ReportHeader{.sender = 0, .sequence = sequence, .newest_sequence = sequence, .next_report_s = 3600});
+    writer.write_bytes(std::span(entry).first(size + kStatusTagSize));
+    historians[index].value().handle_message(get_clock_ms(index), 0, writer.get_written());
+    historians[index].value().commit(get_clock_ms(index));
+    ASSERT_TRUE(has_level(index, depth_mm));
+  }
+
+  bool has_level(size_t index, uint32_t depth_mm) const {
+    return query_store(index, fmt::format("SELECT 1 FROM level_rows WHERE depth_mm = {}", depth_mm)) != 0;
+  }
+
+  bool is_missing_history(size_t index) const {
+    return std::ranges::count(list_store_alarms(locations[index]), "missing_history") > 0;
   }
 
   void run_ticks(int count) {
     for (int tick = 0; tick < count; ++tick) {
       now_ms += kSamplePeriod.count();
-      for (std::optional<Historian>& historian : historians) {
-        if (historian) {
-          historian->commit(now_ms);
-          historian->handle_tick(now_ms);
+      for (size_t index = 0; index < historians.size(); ++index) {
+        if (std::optional<Historian>& historian = historians[index]) {
+          historian->commit(get_clock_ms(index));
+          historian->handle_tick(get_clock_ms(index));
         }
       }
       deliver_datagrams();
@@ -71,9 +104,9 @@ class PeerCopyTest : public testing::TestWithParam<std::string> {
 
   void deliver_datagrams(size_t max_count = SIZE_MAX) {
     for (; !datagrams.empty() && max_count-- > 0; datagrams.pop_front()) {
-      const auto& [index, bytes] = datagrams.front();
+      const auto& [index, sender_index, bytes] = datagrams.front();
       if (std::optional<Historian>& historian = historians[index]; historian && !random.draw_bool(loss)) {
-        historian->handle_peer_message(now_ms, 1 - index, bytes);
+        historian->handle_peer_message(get_clock_ms(index), sender_index, bytes);
       }
     }
   }
@@ -139,7 +172,7 @@ class PeerCopyTest : public testing::TestWithParam<std::string> {
                                       .send_to_peer =
                                           [this](size_t index, std::span<const uint8_t> message) {
                                             datagrams.emplace_back(
-                                                index, std::vector(message.begin(), message.end()));
+                                                index, 1, std::vector(message.begin(), message.end()));
                                           }};
             },
             [](const std::runtime_error& /*error*/) { throw; }};
@@ -150,7 +183,7 @@ class PeerCopyTest : public testing::TestWithParam<std::string> {
     do {
       second_server.advance(now_ms);
       for (; !datagrams.empty(); datagrams.pop_front()) {
-        if (const auto& [index, bytes] = datagrams.front(); index == 0) {
+        if (const auto& [index, sender_index, bytes] = datagrams.front(); index == 0) {
           historians[0].value().handle_peer_message(now_ms, 1, bytes);
         } else {
           second_server.handle_message(now_ms, get_historian_id(0), Channel::kPeers, bytes);
@@ -186,10 +219,13 @@ class PeerCopyTest : public testing::TestWithParam<std::string> {
   TemporaryDirectory directory;
   std::optional<PostgresServer> server;
   Catalogue catalogue = make_store_catalogue();
-  std::array<StoreLocation, 2> locations{directory.get_path() / "historian.sqlite"};
-  std::array<std::optional<Historian>, 2> historians;
-  std::deque<std::pair<size_t, std::vector<uint8_t>>> datagrams;
-  std::array<uint16_t, 2> polled_rounds{};  // In the last poll of each historian.
+  std::array<StoreLocation, 3> locations{directory.get_path() / "historian.sqlite", {},
+                                         directory.get_path() / "historian-3.sqlite"};
+  std::deque<std::optional<Historian>> historians{2};
+  std::deque<std::tuple<size_t, size_t, std::vector<uint8_t>>> datagrams;  // To, from and the bytes.
+  std::array<uint16_t, 3> polled_rounds{};  // In the last poll of each historian.
+  std::array<int64_t, 3> clock_leads_ms{};
+  std::array<uint8_t, 3> report_counts{};
   TestGateway gateway;
   Random random{1};
   double loss = 0;
@@ -364,7 +400,7 @@ TEST_P(PeerCopyTest, LevelsAndAlarmActionsAreCopiedOnceAndTheLatestShelvingCount
   run_ticks(4);
   start_historian(0);
   run_ticks(4);
-  for (const StoreLocation& location : locations) {
+  for (const StoreLocation& location : std::span(locations).first(2)) {
     Database database(location, StoreAccess::kReadOnly);
     std::vector<LevelRow> stored_levels;
     scan_levels(database, [&](const LevelRow& row) { stored_levels.push_back(row); });
@@ -455,6 +491,113 @@ TEST_P(PeerCopyTest, LevelsThatAPeerRegainsFromABackupAreCopied) {
   start_historian(1);
   run_ticks(6);
   EXPECT_EQ(query_store(1, "SELECT count(*) FROM level_rows"), 1000);
+}
+
+TEST_P(PeerCopyTest, ALevelIsCopiedHoweverLateItArrives) {
+  now_ms = 20'000'000;
+  start_with_levels(1000);
+  run_ticks(6);
+  send_level(0, 1, 3'600'000);
+  run_ticks(4);
+  EXPECT_TRUE(has_level(1, 1));
+
+  // Each moves the horizon further back while the peer is down.
+  historians[1].reset();
+  send_level(0, 2, 8'000'000);
+  send_level(0, 3, 12'000'000);
+  now_ms += 3'600'000;
+  start_historian(0);
+  start_historian(1);
+  run_ticks(6);
+  EXPECT_TRUE(has_level(1, 2));
+  EXPECT_TRUE(has_level(1, 3));
+  EXPECT_EQ(query_store(1, "SELECT count(*) FROM level_rows"), 1003);
+}
+
+TEST_P(PeerCopyTest, ALevelIsCopiedWhateverThePeersClockShows) {
+  now_ms = 20'000'000;
+  start_with_levels(1000);
+  uint32_t depth_mm = 0;
+  for (const int64_t lead_ms : {-7'200'000, 7'200'000}) {
+    run_ticks(6);
+    clock_leads_ms[0] = lead_ms;
+    start_historian(0);
+    run_ticks(6);
+    send_level(0, ++depth_mm);
+    run_ticks(4);
+    EXPECT_TRUE(has_level(1, depth_mm)) << lead_ms;
+  }
+}
+
+TEST_P(PeerCopyTest, TheCopyThatAllowsARemovalHasTheLevelsOfAClockThatWasAhead) {
+  clock_leads_ms[0] = 7'200'000;
+  start_with_levels(1000);
+  send_level(0, 1);
+  clock_leads_ms[0] = 0;
+  start_historian(0);
+  run_ticks(6);
+  ASSERT_EQ(historians[1].value().list_copied_boot_ids()[0], boot_count);
+  EXPECT_TRUE(has_level(1, 1));
+}
+
+TEST_P(PeerCopyTest, ARestartBesideASilentPeerIsMissingHistoryUntilItsLevelsAreCopied) {
+  start_with_levels(100);
+  run_ticks(6);
+  historians[1].reset();
+  send_level(0, 1);
+  historians[0].reset();
+  start_historian(1);
+  for (int tick = 0; tick < 30; ++tick) {
+    run_ticks(1);
+    ASSERT_TRUE(query_store(1, "SELECT is_catching_up FROM heartbeat") != 0 || is_missing_history(1)) << tick;
+  }
+  // Readers must not prefer a store that is cut off.
+  EXPECT_EQ(query_store(1, "SELECT is_catching_up FROM heartbeat"), 0);
+  start_historian(0);
+  run_ticks(4);
+  EXPECT_TRUE(has_level(1, 1));
+  EXPECT_FALSE(is_missing_history(1));
+
+  historians[0].reset();
+  run_ticks(30);
+  EXPECT_FALSE(is_missing_history(1));
+}
+
+TEST_P(PeerCopyTest, APartitionFromThePeerAndAGatewayIsMissingHistoryUntilTheLevelsAreCopied) {
+  start_historian(1);
+  run_ticks(6);
+  send_level(0, 1);
+  run_ticks(2);
+  loss = 1;
+  run_ticks(30);
+  send_level(0, 2, 600'000);
+  run_ticks(2);
+  EXPECT_TRUE(is_missing_history(1));
+  loss = 0;
+  run_ticks(4);
+  EXPECT_TRUE(has_level(1, 2));
+  EXPECT_FALSE(is_missing_history(1));
+}
+
+TEST_P(PeerCopyTest, APeerThatHasCaughtUpStandsForADeadThirdHistorian) {
+  historians.resize(3);
+  start_with_levels(1000);
+  start_historian(2);
+  run_ticks(6);
+  historians[2].reset();
+  run_ticks(30);
+  start_historian(0);
+  run_ticks(30);
+  EXPECT_FALSE(is_missing_history(0));
+
+  // A new store awaits both peers, and the first is still catching up at its first answer.
+  historians[1].reset();
+  start_historian(0);
+  locations[1] = directory.get_path() / "replaced.sqlite";
+  start_historian(1);
+  run_ticks(30);
+  EXPECT_EQ(query_store(1, "SELECT count(*) FROM level_rows"), 1000);
+  EXPECT_EQ(query_store(1, "SELECT is_catching_up FROM heartbeat"), 0);
 }
 
 TEST_P(PeerCopyTest, ConflictsAndLateClockStepsAreCopied) {

@@ -106,7 +106,7 @@ class Historian::Implementation {
     if (has_peers()) {
       peers.begin_commit();
       catch_up.set_peer_copies(peers.list_copies(replicator.has_found_lost_records()));
-      archive.get_monitor().set_peer_state(peers.has_silent_peer(), catch_up.get_awaited_peer_bits() != 0);
+      archive.get_monitor().set_peer_state(peers.has_silent_peer(), catch_up.has_stalled_copy());
     }
     if (stored_items_.empty() && stored_statuses_.entries.empty() && !catch_up.is_catching_up() &&
         !(needs_heartbeat && catch_up.is_heartbeat_due(now_ms))) {
@@ -130,7 +130,11 @@ class Historian::Implementation {
     const CatchUp& catch_up = archive.get_catch_up();
     SummaryAnswer answer{request.id, options.boot_id, collector.get_round_hash(),
                          now_ms - collector.get_round_ms()};
-    answer.restore_id = restore_id_;
+    if (const std::optional<LevelHorizon>& horizon = archive.get_level_horizon()) {
+      answer.levels = {horizon->get_restore_id(), horizon->find_earliest_horizon_ms(request.restore_id),
+                       horizon->get_horizon_ms(), now_ms};
+    }
+    answer.may_lack_levels = catch_up.may_lack_levels();
     answer.is_catching_up = catch_up.is_catching_up() || replicator.is_reading();
     for (size_t site = request.first_site;
          site < catalogue.size() && answer.sites.size() < kMaxPeerContentSize / sizeof(SiteSummary); ++site) {
@@ -487,7 +491,6 @@ class Historian::Implementation {
 
  private:
   Archive archive_;
-  int64_t restore_id_ = read_restore_id(archive_.get_database());
   AnnouncedEpochs announced_epochs_{archive_.get_database()};
   std::map<SiteIndex, std::pair<int64_t, int64_t>> epoch_requests_;  // The boot that asks, and since when.
   std::vector<ReceivedItem> stored_items_;

@@ -7,8 +7,8 @@
 #include "services/historian/backup/record_merger.h"
 #include "services/historian/backup/unlisted_volumes.h"
 #include "services/historian/orders/order_table.h"
-#include "services/historian/replication/peer_rows.h"
 #include "services/historian/sqlite/sqlite_files.h"
+#include "services/historian/store/level_horizon.h"
 
 namespace stormmesh {
 namespace {

@@ -31,7 +31,8 @@ void CatchUp::start(const HistorianOptions& options, const std::vector<SiteIndex
     }
   }
   // The first historian's new store may be that of a new deployment. If not, its replicas show it.
-  const bool is_new_store = query_integer(database_, "SELECT time_ms FROM heartbeat") == 0;
+  const int64_t stored_heartbeat_ms = query_integer(database_, "SELECT time_ms FROM heartbeat");
+  const bool is_new_store = stored_heartbeat_ms == 0;
   const int64_t stored_bits = is_new_store && options.historian_index > 0
                                   ? UINT8_MAX
                                   : query_integer(database_, "SELECT awaited_peer_bits FROM heartbeat");
@@ -39,6 +40,9 @@ void CatchUp::start(const HistorianOptions& options, const std::vector<SiteIndex
     peer_bits_ |= 1U << index;
   }
   awaited_peer_bits_ = stored_bits & peer_bits_;
+  uncopied_peer_bits_ = is_new_store || options.resumed_heartbeat_ms == stored_heartbeat_ms
+                            ? peer_bits_ & query_integer(database_, "SELECT uncopied_peer_bits FROM heartbeat")
+                            : peer_bits_;
   for (size_t site = 0; site < catalogue_.size(); ++site) {
     if (catalogue_[site].is_gateway) {
       gateways_.push_back(site);
@@ -57,6 +61,11 @@ void CatchUp::start(const HistorianOptions& options, const std::vector<SiteIndex
 void CatchUp::set_peer_copies(PeerCopies copies) {
   peer_copies_ = std::move(copies);
   awaited_peer_bits_ = (awaited_peer_bits_ | peer_copies_.due_peer_bits) & ~peer_copies_.copied_peer_bits;
+  const auto is_cut_off = [&](SiteIndex site) {
+    return !catalogue_[site].is_retired && !statuses_.is_reachable(site);
+  };
+  uncopied_peer_bits_ |= std::ranges::any_of(gateways_, is_cut_off) ? peer_copies_.silent_peer_bits : 0;
+  uncopied_peer_bits_ &= ~peer_copies_.current_peer_bits;
 }
 
 CatchUpStage CatchUp::get_stage(SiteIndex site) const {
@@ -159,8 +168,8 @@ void CatchUp::write_heartbeat(int64_t now_ms) {
       std::ranges::any_of(sites_, [&](const auto& entry) {
         return peer_copies_.lacks_records[entry.first] || is_awaited(now_ms, entry.first, kMinSiteWaitMs);
       });
-  Statement(database_, "UPDATE heartbeat SET time_ms = ?, is_catching_up = ?, awaited_peer_bits = ?")
-      .run(now_ms, is_catching_up_, awaited_peer_bits_);
+  Statement(database_, "UPDATE heartbeat SET time_ms = ?, is_catching_up = ?, awaited_peer_bits = ?, uncopied_peer_bits = ?")
+      .run(now_ms, is_catching_up_, awaited_peer_bits_, uncopied_peer_bits_);
 }
 
 bool CatchUp::is_heartbeat_due(int64_t now_ms) const { return now_ms >= heartbeat_ms_ + kHeartbeatPeriodMs; }

@@ -39,6 +39,8 @@ struct PeerCopies {
   bool lacks_rows = false;       // Levels or alarm actions.
   uint8_t due_peer_bits = 0;     // They may have history that this store lacked at the boot.
   uint8_t copied_peer_bits = 0;  // It has been copied since.
+  uint8_t silent_peer_bits = 0;
+  uint8_t current_peer_bits = 0;  // Their levels have been copied since the boot and their last silence.
 };
 
 class CatchUp {
@@ -58,8 +60,14 @@ class CatchUp {
   void set_unread_replicas(bool has_unread_replicas) { has_unread_replicas_ = has_unread_replicas; }
   // The next transaction stores the last of the records that `copies` counts.
   void set_peer_copies(PeerCopies copies);
-  // By historian: those from which a copy of missing history has yet to end, in this boot or an earlier one.
-  uint8_t get_awaited_peer_bits() const { return awaited_peer_bits_; }
+  // No site sends a level twice, so only a copy from the peers proves that the store has the levels of the
+  // time before a boot, or of a partition. Readers do not wait for that proof.
+  bool may_lack_levels() const { return uncopied_peer_bits_ != 0; }
+  // Whether a peer that is or has been silent may have history that the store lacks.
+  bool has_stalled_copy() const {
+    return (awaited_peer_bits_ != 0 && peer_copies_.silent_peer_bits != 0) ||
+           (may_lack_levels() && !peer_copies_.lacks_rows);
+  }
 
   // For each record that arrives and is not stored yet.
   void record_progress(int64_t now_ms, SiteIndex site, RecordKey key);
@@ -115,7 +123,8 @@ class CatchUp {
   bool lacks_replicas_ = true;
   bool has_unread_replicas_ = true;
   uint8_t peer_bits_ = 0;
-  uint8_t awaited_peer_bits_ = 0;
+  uint8_t awaited_peer_bits_ = 0;   // A copy of missing history has yet to end, also across boots.
+  uint8_t uncopied_peer_bits_ = 0;  // See may_lack_levels.
   bool is_catching_up_ = false;
   int64_t heartbeat_ms_ = 0;
   int64_t progress_ms_ = 0;                 // When an awaited record last arrived, or a site first answered.

@@ -23,9 +23,12 @@ class StoreMonitor {
 
   const KeySet& get_damaged_keys(SiteIndex site) const { return damaged_keys_[site]; }
   void set_replica_state(ReplicaState state) { replica_state_ = std::move(state); }
-  void set_peer_state(bool has_silent_peer, bool awaits_peer) {
+  void set_peer_state(bool has_silent_peer, bool has_stalled_refill) {
     has_silent_peer_ = has_silent_peer;
-    has_stalled_refill_ = has_silent_peer && awaits_peer;
+    // The alarm must be stored by the transaction that ends the phase `catching_up`.
+    if (std::exchange(has_stalled_refill_, has_stalled_refill) != has_stalled_refill) {
+      next_update_ms_ = INT64_MIN;
+    }
   }
   // In a transaction.
   void update_alarms(int64_t now_ms, const RecordStore& store);

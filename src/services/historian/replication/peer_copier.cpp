@@ -64,6 +64,32 @@ void PeerCopier::handle_tick(int64_t now_ms) {
   }
 }
 
+// Call it before `answer` changes `peer`.
+void PeerCopier::update_rows(int64_t now_ms, Peer& peer, const SummaryAnswer& answer) {
+  if (!options_.has_readers) {
+    return;
+  }
+  // A peer that has caught up has gained a third historian's rows behind the cursors.
+  const bool has_caught_up = peers_.size() > 1 && ((peer.was_catching_up && !answer.is_catching_up) ||
+                                                   (peer.may_lack_levels && !answer.may_lack_levels));
+  Database& database = hooks_.get_archive().get_database();
+  const bool needs_restart = peer.boot_id != answer.boot_id ||
+                             answer.levels.restore_id != peer.summary_request.restore_id ||
+                             (peer.has_current_rows && (has_caught_up || peer.is_silent()));
+  peer.was_catching_up = answer.is_catching_up || (peer.was_catching_up && !needs_restart);
+  peer.may_lack_levels = answer.may_lack_levels || (peer.may_lack_levels && !needs_restart);
+  if (needs_restart) {
+    remove_requests(peer,
+                    [](const PeerMessage& request) { return std::holds_alternative<RowRequest>(request); });
+    rows_.restart_peer(peer.index, answer.levels, database);
+    peer.has_current_rows = false;
+  }
+  rows_.set_level_summary(now_ms, peer.index, answer.levels);
+  if (needs_restart) {
+    restart_row_pass(now_ms, peer);
+  }
+}
+
 void PeerCopier::restart_row_pass(int64_t now_ms, Peer& peer) {
   if (options_.has_readers) {
     peer.row_pass_ms = now_ms;
@@ -74,7 +100,8 @@ void PeerCopier::restart_row_pass(int64_t now_ms, Peer& peer) {
 void PeerCopier::request_summary(int64_t now_ms, Peer& peer, uint32_t first_site) {
   remove_requests(peer,
                   [](const PeerMessage& request) { return std::holds_alternative<SummaryRequest>(request); });
-  peer.summary_request = {make_request_id(), first_site};
+  peer.summary_request = {make_request_id(), first_site,
+ rows_.read_restore_id(peer.index, hooks_.get_archive().get_database())};
   peer.is_comparing = true;
   peer.request_ms = now_ms;
   peer.requests.emplace(request_count_, peer.summary_request);
@@ -116,15 +143,9 @@ void PeerCopier::handle_answer(int64_t now_ms, size_t historian_index, const Sum
     return;
   }
   peer->is_comparing = false;
+  update_rows(now_ms, *peer, answer);
   peer->unanswered_tick_count = 0;
-  if (std::exchange(peer->boot_id, answer.boot_id) != answer.boot_id) {
-    remove_requests(*peer,
-                    [](const PeerMessage& request) { return std::holds_alternative<RowRequest>(request); });
-    rows_.restart_peer(peer->index, answer.restore_id, hooks_.get_archive().get_database());
-    restart_row_pass(now_ms, *peer);
-    peer->has_current_rows = false;
-    peer->was_catching_up = answer.is_catching_up;
-  }
+  peer->boot_id = answer.boot_id;
   const int64_t drift_ms = answer.round_age_ms / kDriftDivisor;
   hooks_.handle_round({historian_index, answer.round_hash, peer->request_ms - answer.round_age_ms - drift_ms,
                        now_ms - answer.round_age_ms + drift_ms});
@@ -136,7 +157,7 @@ void PeerCopier::handle_answer(int64_t now_ms, size_t historian_index, const Sum
   for (auto summary = answer.sites.begin(); site < end_site; ++site) {
     PeerSite& entry = peer->sites[site];
     const SiteSummary latest = summary == answer.sites.end() ? SiteSummary{} : *summary++;
-    entry.latest = {latest, answer.boot_id};
+    entry.latest = {latest, answer.boot_id, answer.is_catching_up};
     if (latest.last_key == 0 || latest.key_digest == compute_key_digest(archive.get_stored_keys(site)) ||
         is_bug_planted("no_peer_copy")) {
       entry.copied = entry.latest;
@@ -296,6 +317,11 @@ void PeerCopier::begin_commit() {
     hooks_.get_archive().get_frozen_volumes().expect_new_rows();
   }
   added_answer_count_ = row_request_count_ = 0;
+  const auto is_complete = [](const PeerSite& site) { return site.copied && !site.copied->is_catching_up; };
+  has_copied_complete_peer_ = has_copied_complete_peer_ || std::ranges::any_of(peers_, [&](const Peer& peer) {
+    return (!options_.has_readers || (peer.has_current_rows && !peer.was_catching_up)) &&
+           std::ranges::all_of(peer.sites, is_complete);
+  });
 }
 
 void PeerCopier::finish_commit(int64_t now_ms) {
@@ -318,8 +344,11 @@ PeerCopies PeerCopier::list_copies(bool has_lost_records) const {
     copies.due_peer_bits |= peer.boot_id || has_lost_records ? peer.get_bit() : 0;
     if (has_rows &&
         std::ranges::all_of(peer.sites, [](const PeerSite& site) { return site.copied.has_value(); })) {
-      // One peer with the whole history stands for the others.
-      copies.copied_peer_bits |= peer.was_catching_up ? peer.get_bit() : UINT8_MAX;
+      copies.copied_peer_bits |= has_copied_complete_peer_ ? UINT8_MAX : peer.get_bit();
+    }
+    copies.silent_peer_bits |= peer.is_silent() ? peer.get_bit() : 0;
+    if (!options_.has_readers || (peer.has_current_rows && !peer.is_silent())) {
+      copies.current_peer_bits |= peer.was_catching_up || peer.may_lack_levels ? peer.get_bit() : UINT8_MAX;
     }
     for (size_t site = 0; site < catalogue_.size(); ++site) {
       const std::optional<Comparison>& copied = peer.sites[site].copied;

@@ -69,6 +69,7 @@ class PeerCopier {
   struct Comparison {
     SiteSummary summary;
     uint32_t boot_id = 0;  // The peer's.
+    bool is_catching_up = true;
   };
 
   struct PeerSite {
@@ -94,8 +95,9 @@ class PeerCopier {
     std::list<SiteIndex> copying_sites;  // In the order in which their open copies began.
     int64_t row_pass_ms = 0;             // When the pass over the tables last returned to the first.
     bool has_sent_rows = false;          // A pass over its tables has ended since this boot.
-    bool has_current_rows = false;       // One has ended since the peer's boot too.
-    bool was_catching_up = true;         // At the first answer of its boot.
+    bool has_current_rows = false;       // One has ended since PeerRowCopier::restart_peer too.
+    bool was_catching_up = true;         // At some time since then.
+    bool may_lack_levels = true;         // Likewise.
 
     bool is_silent() const;
     uint8_t get_bit() const { return 1U << index; }
@@ -119,6 +121,7 @@ class PeerCopier {
   template <typename Request>
   std::optional<Request> take_answered_request(int64_t now_ms, Peer* peer, PeerRequestId id);
   static void remove_requests(Peer& peer, const std::function<bool(const PeerMessage&)>& is_removed);
+  void update_rows(int64_t now_ms, Peer& peer, const SummaryAnswer& answer);
   void restart_row_pass(int64_t now_ms, Peer& peer);
   void cancel_copy(SiteIndex site);
   void add_received_items(int64_t now_ms, SiteIndex site);
@@ -132,6 +135,7 @@ class PeerCopier {
   std::vector<Peer> peers_;
   std::map<SiteIndex, Copy> copies_;
   PeerRowCopier rows_;
+  bool has_copied_complete_peer_ = false;  // One peer with the whole history stands for the others.
   uint32_t request_count_ = 0;
   size_t buffered_answer_count_ = 0;  // In `copies_`.
   size_t added_answer_count_ = 0;     // Of records since the last commit, as is `row_request_count_`.

@@ -34,6 +34,19 @@ struct [[gnu::packed]] SiteSummary {
 struct SummaryRequest {
   PeerRequestId id;
   uint32_t first_site = 0;
+  int64_t restore_id = 0;  // The last that the historian that asks has stored for the other.
+
+  static void transfer_fields(auto& archive, auto& self) {
+    transfer_values(archive, self.id, self.first_site, self.restore_id);
+  }
+};
+
+// Of the historian that answers; see LevelHorizon.
+struct LevelSummary {
+  int64_t restore_id = 0;
+  int64_t earliest_horizon_ms = 0;  // Since the `restore_id` of the request.
+  int64_t horizon_ms = 0;
+  int64_t now_ms = 0;
 };
 
 struct SummaryAnswer {
@@ -42,12 +55,13 @@ struct SummaryAnswer {
   uint16_t round_hash = 0;  // See StatusCollector::get_round.
   int64_t round_age_ms = 0;
   std::vector<SiteSummary> sites;  // From `first_site` on. Empty past the last site.
-  int64_t restore_id = 0;          // See read_restore_id.
+  LevelSummary levels;
   bool is_catching_up = false;
+  bool may_lack_levels = false;  // See CatchUp.
 
   static void transfer_fields(auto& archive, auto& self) {
     transfer_values(archive, self.id, self.boot_id, self.round_hash, self.round_age_ms, self.sites,
-                    self.restore_id, self.is_catching_up);
+                    self.levels, self.is_catching_up, self.may_lack_levels);
   }
 };
 

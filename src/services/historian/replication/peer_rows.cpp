@@ -7,21 +7,28 @@
 #include <bit>
 
 #include "core/protocol/wire.h"
-#include "platform/drivers/entropy.h"
 #include "services/historian/integrity/checked_tables.h"
 #include "services/historian/store/alarm_actions.h"
+#include "services/historian/store/level_horizon.h"
 
 namespace stormmesh {
 namespace {
 
+// The levels have three cursors. All dates are on the peer's clock.
+enum class LevelPeriod : uint8_t {
+  kNone,
+  kRecent,  // It follows the present, and misses the rows that reach the peer out of order.
+  kFuture,  // Only in the first pass. Such rows stay when a clock is set back.
+  kFinal,   // It follows the peer's LevelHorizon, and misses none.
+};
+
 struct CopiedTable {
   const StoreTable* layout = nullptr;
   std::vector<std::string> key_columns;  // The integers with which the primary key starts.
-  bool is_recent = false;
+  LevelPeriod period = LevelPeriod::kNone;
 };
 
-// In the order of a pass. The levels have two cursors: the recent one follows the present, and the other
-// finds the rows that reached the peer behind it.
+// In the order of a pass.
 std::vector<CopiedTable> select_copied_tables() {
   std::vector<CopiedTable> tables;
   for (const StoreTable& table : list_store_tables()) {
@@ -36,8 +43,11 @@ std::vector<CopiedTable> select_copied_tables() {
       tables.back().key_columns.push_back(table.columns[index]);
     }
   }
-  tables.push_back(tables.back());
-  tables[tables.size() - 2].is_recent = true;
+  tables.back().period = LevelPeriod::kRecent;
+  for (const LevelPeriod period : {LevelPeriod::kFuture, LevelPeriod::kFinal}) {
+    tables.push_back(tables.back());
+    tables.back().period = period;
+  }
   return tables;
 }
 
@@ -49,8 +59,6 @@ const std::vector<CopiedTable>& list_copied_tables() {
 // The columns of `alarm_actions` before `action_id`.
 constexpr size_t kActionContentCount = 7;
 
-// A status has reached every historian that it will reach by then, in the slow mode too.
-constexpr int64_t kLevelDelayMs = 1'800'000;
 constexpr int kMaxRowCount = 80;
 // A range is split while it needs more answers than this, since its last is not full.
 constexpr int64_t kMaxRangeAnswerCount = 16;
@@ -208,29 +216,30 @@ std::optional<RowAnswer> answer_row_request(Database& database, const RowRequest
   return answer;
 }
 
-void mark_store_restored(Database& database) {
-  Statement(database, "UPDATE heartbeat SET restore_id = ?").run(draw_nonce() | 1U);
-}
-
-int64_t read_restore_id(Database& database) {
-  return query_integer(database, "SELECT restore_id FROM heartbeat");
-}
-
-void PeerRowCopier::restart_peer(size_t peer_index, int64_t restore_id, Database& database) {
-  cursors_.erase(peer_index);
-  if (restore_id != 0 &&
-      restore_id !=
-          query_integer(
-              database,
-              fmt::format("SELECT restore_id FROM peer_restores WHERE historian_index = {}", peer_index))) {
-    Transaction transaction(database);
-    Statement(
-        database,
-        "INSERT INTO peer_restores VALUES(?1, ?2) ON CONFLICT(historian_index) DO UPDATE SET restore_id = ?2")
-        .run(peer_index, restore_id);
-    database.execute("UPDATE heartbeat SET peer_levels_ms = 0");
-    transaction.commit();
+int64_t PeerRowCopier::read_restore_id(size_t peer_index, Database& database) {
+  if (!restore_ids_.contains(peer_index)) {
+    restore_ids_[peer_index] = query_integer(
+        database, fmt::format("SELECT restore_id FROM peer_restores WHERE historian_index = {}", peer_index));
   }
+  return restore_ids_[peer_index];
+}
+
+void PeerRowCopier::restart_peer(size_t peer_index, const LevelSummary& levels, Database& database) {
+  cursors_.erase(peer_index);
+  Transaction transaction(database);
+  Statement(
+      database,
+      "INSERT INTO peer_restores VALUES(?1, ?2) ON CONFLICT(historian_index) DO UPDATE SET restore_id = ?2")
+      .run(peer_index, levels.restore_id);
+  Statement(database, "UPDATE heartbeat SET peer_levels_ms = ?1 WHERE peer_levels_ms > ?1")
+      .run(levels.earliest_horizon_ms);
+  transaction.commit();
+  restore_ids_[peer_index] = levels.restore_id;
+}
+
+void PeerRowCopier::set_level_summary(int64_t now_ms, size_t peer_index, const LevelSummary& levels) {
+  cursors_[peer_index].horizon_ms = levels.horizon_ms;
+  cursors_[peer_index].clock_lead_ms = levels.now_ms - now_ms;
 }
 
 void PeerRowCopier::restart_pass(int64_t now_ms, size_t peer_index, Database& database) {
@@ -241,7 +250,8 @@ void PeerRowCopier::restart_pass(int64_t now_ms, size_t peer_index, Database& da
       std::vector<int64_t>& last_key = position.tables.emplace_back()[{INT64_MAX}].last_key;
       last_key.assign(table.key_columns.size(), -1);
       if (table.layout->kind == TableKind::kLevels) {
-        last_key[0] = table.is_recent ? now_ms - kLevelDelayMs
+        last_key[0] = table.period == LevelPeriod::kRecent ? position.horizon_ms
+                      : table.period == LevelPeriod::kFuture ? now_ms + position.clock_lead_ms
                                       : query_integer(database, "SELECT peer_levels_ms FROM heartbeat");
       }
     }
@@ -251,7 +261,7 @@ void PeerRowCopier::restart_pass(int64_t now_ms, size_t peer_index, Database& da
   position.next_rescan_ms = is_rescan_due ? now_ms + kLevelDelayMs : position.next_rescan_ms;
   for (size_t index = 0; index < tables.size(); ++index) {
     KeyCursor& cursor = position.tables[index].rbegin()->second;
-    cursor.is_at_end = false;
+    cursor.is_at_end &= tables[index].period == LevelPeriod::kFuture;
     // New rows of these tables may have any key.
     if (is_rescan_due && tables[index].layout->kind == TableKind::kHistory) {
       std::ranges::fill(cursor.last_key, -1);
@@ -270,13 +280,13 @@ std::optional<RowRequest> PeerRowCopier::take_due_request(int64_t now_ms, size_t
   }
   Position& position = cursors_.at(peer_index);
   const CopiedTable& table = list_copied_tables()[position.table_index];
-  const int64_t level_end_ms = table.is_recent ? now_ms : now_ms - kLevelDelayMs;
+  const int64_t table_end_value = table.period == LevelPeriod::kRecent ? now_ms + position.clock_lead_ms
+      : table.period == LevelPeriod::kFinal ? position.horizon_ms : INT64_MAX;
   for (auto& [end_key, cursor] : position.tables[position.table_index]) {
     if (!cursor.is_at_end && !std::exchange(cursor.is_requested, true)) {
       // A request can bound only the first column, so its answer may run into the next range.
       const int64_t end_value = end_key[0] != INT64_MAX ? end_key[0] + (end_key[1] < 0 ? 0 : 1)
-                                : table.layout->kind == TableKind::kLevels ? level_end_ms
-                                                                           : INT64_MAX;
+ : table_end_value;
       return RowRequest{.table_index = static_cast<uint8_t>(position.table_index),
                         .last_key = cursor.last_key,
                         .end_value = end_value,

@@ -16,16 +16,15 @@ namespace stormmesh {
 // Leaves out damaged rows. Empty for a malformed request.
 std::optional<RowAnswer> answer_row_request(Database& database, const RowRequest& request);
 
-// For a store that has gained levels behind its peers' cursors. It belongs in the same transaction.
-void mark_store_restored(Database& database);
-// It changes with each mark_store_restored, and is 0 before the first.
-int64_t read_restore_id(Database& database);
-
 class PeerRowCopier {
  public:
-  // Starts again at the first table of a peer that has booted, whose rows may have other keys now.
-  // After a new `restore_id` it also starts at the first level. The open requests must get no answer.
-  void restart_peer(size_t peer_index, int64_t restore_id, Database& database);
+  // The last that restart_peer has stored, or 0.
+  int64_t read_restore_id(size_t peer_index, Database& database);
+  // Starts again at the first table of a peer whose rows may have other keys now, as after its boot. The next
+  // pass reads every level that the store may lack. The open requests must get no answer.
+  void restart_peer(size_t peer_index, const LevelSummary& levels, Database& database);
+  // For each summary, after restart_peer and before restart_pass.
+  void set_level_summary(int64_t now_ms, size_t peer_index, const LevelSummary& levels);
   // Starts a pass over the tables, or returns to the first, so that a new alarm action does not wait for
   // years of levels. `now_ms` is on the deployment's clock.
   void restart_pass(int64_t now_ms, size_t peer_index, Database& database);
@@ -53,6 +52,8 @@ class PeerRowCopier {
     size_t table_index = 0;  // Past the last between passes.
     std::vector<TableCursors> tables;
     int64_t next_rescan_ms = 0;
+    int64_t horizon_ms = 0;     // The peer's.
+    int64_t clock_lead_ms = 0;  // Of the peer's clock.
   };
 
   struct Batch {
@@ -63,6 +64,7 @@ class PeerRowCopier {
   void store_alarm_action(Database& database, const StoreTable& table, std::span<const SqlValue> row);
 
   std::map<size_t, Position> cursors_;  // By peer.
+  std::map<size_t, int64_t> restore_ids_;  // Likewise.
   std::vector<Batch> batches_;
   std::set<std::vector<uint8_t>> known_actions_;  // The stored ones up to `last_action_id_`, without ids.
   int64_t last_action_id_ = 0;

@@ -54,7 +54,7 @@ constexpr const char* kFindDamageInSmallTables = R"sql(
 SELECT 1 FROM (VALUES ('sqlite_schema'), ('sites'), ('actuators'), ('totalisers'), ('kinds'), ('details'),
   ('held_records'), ('conflicts'), ('statuses'), ('heartbeat'), ('lacking_sites'), ('store_state'),
   ('store_alarms'), ('meter_ledgers'), ('order_reports'), ('replicated_keys'), ('run_summaries'),
-  ('peer_restores'), ('sites_with_open_gaps')),
+  ('peer_restores'), ('sites_with_open_gaps'), ('earliest_horizons')),
   pragma_quick_check(column1)
 WHERE column1 IN (SELECT name FROM sqlite_schema UNION SELECT 'sqlite_schema') AND quick_check != 'ok')sql";
 

@@ -15,7 +15,8 @@
 //   unverified_rows                    The keys of the records and levels that have had no checksum.
 //   heartbeat, lacking_sites           The time of the last commit, and what the historian still lacks.
 //   sites_with_open_gaps               Those with a gap that an unread replica or a peer may fill.
-//   peer_restores                      The last restore of each peer's store that the copy of levels follows.
+//   peer_restores                      The `restore_id` of each peer's store that the copy of levels follows.
+//   earliest_horizons                  For this store's earlier `restore_id`s; see level_horizon.h.
 //
 // PostgreSQL stores names and authors as `bytea`, so that no byte in a log can fail a commit.
 #include "services/historian/sqlite/sqlite_schema.h"

@@ -145,6 +145,7 @@ Archive::Archive(const StoreLocation& location, const Catalogue& catalogue, cons
   if (options.has_readers) {
     Transaction transaction(database_);
     levels_.emplace(database_).import_status_history();
+    level_horizon_.emplace(database_, options.boot_ms);
     transaction.commit();
     maintenance_.emplace(database_, *levels_, options.level_retention, catalogue.size(),
                          options.boot_id % catalogue.size(), repaired_sites_);
@@ -217,6 +218,9 @@ void Archive::commit_items(int64_t now_ms, std::span<const ReceivedItem> items, 
   for (const RepairedSite& repaired : std::exchange(repaired_sites_, {})) {
     delete_damage_reports(database_, repaired.site);
   }
+  if (level_horizon_) {
+    level_horizon_->store_horizon(now_ms);
+  }
   if (maintenance_) {
     maintenance_->run_next_step(now_ms, store_);
   }
@@ -242,8 +246,10 @@ void Archive::add_entry(int64_t now_ms, const ReceivedEntry& received) {
     return;
   }
   statuses_.add_entry(received);
-  if (status != nullptr && levels_) {
-    levels_->insert_status(received.entry.origin, statuses_.correct_status_date_ms(received), *status);
+  if (status != nullptr && levels_ && level_horizon_) {
+    const int64_t date_ms = statuses_.correct_status_date_ms(received);
+    levels_->insert_status(received.entry.origin, date_ms, *status);
+    level_horizon_->record_level(date_ms);
   }
   if (status != nullptr && status->progress) {
     edit_site(received.entry.origin).progress = status->progress;

@@ -17,6 +17,7 @@
 #include "services/historian/orders/order_queue.h"
 #include "services/historian/replication/replicated_keys.h"
 #include "services/historian/store/catalogue.h"
+#include "services/historian/store/level_horizon.h"
 #include "services/historian/store/level_table.h"
 #include "services/historian/store/status_table.h"
 #include "services/historian/store/store_maintenance.h"
@@ -61,6 +62,7 @@ class Archive {
   ReplicatedKeys& get_replicated_keys() { return replicated_keys_; }
   StoreMonitor& get_monitor() { return monitor_; }
   FrozenVolumes& get_frozen_volumes() { return frozen_volumes_; }
+  const std::optional<LevelHorizon>& get_level_horizon() const { return level_horizon_; }
   Database& get_database() { return database_; }
 
  private:
@@ -89,8 +91,9 @@ class Archive {
   RecordStore store_;
   ReplicatedKeys replicated_keys_;
   StoreMonitor monitor_;
-  // A simulation has neither of these two: it ends within hours, and keeps a time series of its own.
+  // A simulation has none of these three: it ends within hours, and keeps a time series of its own.
   std::optional<LevelTable> levels_;
+  std::optional<LevelHorizon> level_horizon_;
   std::optional<StoreMaintenance> maintenance_;
   StatusTable statuses_;
   MeterTable meters_;

@@ -27,6 +27,7 @@ constexpr auto kTableKinds = std::to_array<TableEntry>({
     {"lacking_sites", kLocal},
     {"sites_with_open_gaps", kLocal},
     {"peer_restores", kLocal},
+    {"earliest_horizons", kLocal},
     {"store_state", kLocal},
     {"store_alarms", kLocal},
     {"backup_keys", kLocal},

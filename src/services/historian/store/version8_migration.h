@@ -7,6 +7,9 @@ namespace stormmesh {
 inline constexpr const char* kVersion8Migration = R"sql(
 ALTER TABLE heartbeat ADD COLUMN restore_id BIGINT NOT NULL DEFAULT 0;
 ALTER TABLE heartbeat ADD COLUMN awaited_peer_bits INTEGER NOT NULL DEFAULT 0;
+ALTER TABLE heartbeat ADD COLUMN level_horizon_ms BIGINT NOT NULL DEFAULT 0;
+ALTER TABLE heartbeat ADD COLUMN uncopied_peer_bits INTEGER NOT NULL DEFAULT 0;
+CREATE TABLE earliest_horizons(restore_id BIGINT NOT NULL, horizon_ms BIGINT NOT NULL);
 CREATE TABLE peer_restores(historian_index INTEGER PRIMARY KEY, restore_id BIGINT NOT NULL);
 CREATE TABLE sites_with_open_gaps(site_id INTEGER PRIMARY KEY);
 CREATE TABLE frozen_volumes(site_id BIGINT, epoch BIGINT, sequence BIGINT, stored_ml BIGINT NOT NULL,
