@@ -69,12 +69,14 @@ class PeerCopyTest : public testing::TestWithParam<std::string> {
   // A status of the gateway that reaches only one historian, `delay_ms` after its date.
   void send_level(size_t index, uint32_t depth_mm, int64_t delay_ms = 0) {
     StatusEntryBuffer buffer;
-    const size_t size = encode_status_entry({0, get_clock_ms(index) - delay_ms, Status{depth_mm}}, false, buffer);
+    const size_t size =
+        encode_status_entry({0, get_clock_ms(index) - delay_ms, Status{depth_mm}}, false, buffer);
     const std::vector entry = add_item_tag(std::span(buffer).first(size), derive_site_key_ring({}, 0));
     const uint8_t sequence = ++report_counts[index];
     std::array<uint8_t, kMaxBackhaulSize> report{};
     WireWriter writer(report);
-    writer.write(ReportHeader{.sender = 0, .sequence = sequence, .newest_sequence = sequence, .next_report_s = 3600});
+    writer.write(
+        ReportHeader{.sender = 0, .sequence = sequence, .newest_sequence = sequence, .next_report_s = 3600});
     writer.write_bytes(std::span(entry).first(size + kStatusTagSize));
     historians[index].value().handle_message(get_clock_ms(index), 0, writer.get_written());
     historians[index].value().commit(get_clock_ms(index));
@@ -219,8 +221,8 @@ class PeerCopyTest : public testing::TestWithParam<std::string> {
   TemporaryDirectory directory;
   std::optional<PostgresServer> server;
   Catalogue catalogue = make_store_catalogue();
-  std::array<StoreLocation, 3> locations{directory.get_path() / "historian.sqlite", {},
-                                         directory.get_path() / "historian-3.sqlite"};
+  std::array<StoreLocation, 3> locations{
+      directory.get_path() / "historian.sqlite", {}, directory.get_path() / "historian-3.sqlite"};
   std::deque<std::optional<Historian>> historians{2};
   std::deque<std::tuple<size_t, size_t, std::vector<uint8_t>>> datagrams;  // To, from and the bytes.
   std::array<uint16_t, 3> polled_rounds{};  // In the last poll of each historian.

@@ -198,6 +198,42 @@ TEST(PostgresHistory, APeriodStopsAtARowWhoseKindOrSiteIsOutOfRange) {
   }
 }
 
+TEST(PostgresHistory, APeriodStopsAtARecordThatAFlippedBitInItsIndexHides) {
+  PostgresServer server;
+  TestHistorian store{server.get_uri()};
+  commit_history(store, 40, 40);
+  store.historian.reset();
+  const TimeRange period{0, 30 * kReadingPeriodMs};
+  const size_t record_count = read_period(store.location, period).size();
+  const std::filesystem::path index_path = std::filesystem::path(server.get_host()) / "data" / [&] {
+    Database database(store.location, StoreAccess::kReadOnly);
+    Statement query(database, "SELECT pg_relation_filepath('record_rows_by_period')");
+    query.step();
+    return query.get_text(0);
+  }();
+  for (const int64_t sequence : {2, 20, 29}) {
+    SCOPED_TRACE(sequence);
+    const int64_t time_ms = sequence * kReadingPeriodMs;
+    const auto flip_bit = [&](int64_t stored_ms) {
+      server.run_sql("CHECKPOINT");
+      server.crash();
+      std::fstream file(index_path, std::ios::in | std::ios::out | std::ios::binary);
+      const size_t offset = std::string(std::istreambuf_iterator(file), {})
+                                .find(std::string_view(reinterpret_cast<const char*>(&stored_ms), 8), 8192);
+      ASSERT_NE(offset, std::string::npos);
+      file.seekp(static_cast<std::streamoff>(offset + 5))
+          .put(static_cast<char>((stored_ms >> 40) ^ 1))
+          .flush();
+      server.start();
+    };
+    flip_bit(time_ms);
+    EXPECT_THAT([&] { EXPECT_EQ(read_period(store.location, period).size(), record_count); },
+                testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("REINDEX INDEX")));
+    flip_bit(time_ms ^ (int64_t{1} << 40));
+    EXPECT_EQ(read_period(store.location, period).size(), record_count);
+  }
+}
+
 class AlarmHistory : public StoreFixture {};
 
 STORMMESH_TEST_BOTH_STORES(AlarmHistory);

@@ -15,9 +15,9 @@
 #include "services/historian/backup/unlisted_volumes.h"
 #include "services/historian/integrity/record_repair.h"
 #include "services/historian/integrity/table_checks.h"
-#include "services/historian/store/level_horizon.h"
 #include "services/historian/sqlite/sqlite_files.h"
 #include "services/historian/store/catalogue_table.h"
+#include "services/historian/store/level_horizon.h"
 #include "services/historian/store/store_identity.h"
 
 namespace stormmesh {

@@ -40,9 +40,10 @@ void CatchUp::start(const HistorianOptions& options, const std::vector<SiteIndex
     peer_bits_ |= 1U << index;
   }
   awaited_peer_bits_ = stored_bits & peer_bits_;
-  uncopied_peer_bits_ = is_new_store || options.resumed_heartbeat_ms == stored_heartbeat_ms
-                            ? peer_bits_ & query_integer(database_, "SELECT uncopied_peer_bits FROM heartbeat")
-                            : peer_bits_;
+  uncopied_peer_bits_ =
+      is_new_store || options.resumed_heartbeat_ms == stored_heartbeat_ms
+          ? peer_bits_ & query_integer(database_, "SELECT uncopied_peer_bits FROM heartbeat")
+          : peer_bits_;
   for (size_t site = 0; site < catalogue_.size(); ++site) {
     if (catalogue_[site].is_gateway) {
       gateways_.push_back(site);
@@ -168,7 +169,9 @@ void CatchUp::write_heartbeat(int64_t now_ms) {
       std::ranges::any_of(sites_, [&](const auto& entry) {
         return peer_copies_.lacks_records[entry.first] || is_awaited(now_ms, entry.first, kMinSiteWaitMs);
       });
-  Statement(database_, "UPDATE heartbeat SET time_ms = ?, is_catching_up = ?, awaited_peer_bits = ?, uncopied_peer_bits = ?")
+  Statement(
+      database_,
+      "UPDATE heartbeat SET time_ms = ?, is_catching_up = ?, awaited_peer_bits = ?, uncopied_peer_bits = ?")
       .run(now_ms, is_catching_up_, awaited_peer_bits_, uncopied_peer_bits_);
 }
 

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <bit>
+#include <map>
 #include <ranges>
 
 namespace stormmesh::postgres {
@@ -27,6 +28,20 @@ SELECT * FROM (
   UNION ALL SELECT *, ctid FROM record_rows WHERE site_id < 0
   UNION ALL SELECT *, ctid FROM record_rows WHERE site_id > (SELECT max(site_id) FROM sites) OFFSET 0) AS damaged
 WHERE {} AND time_ms >= {} AND time_ms < {})sql";
+
+// The records before and after each range of keys, by the primary key. The parameters are a JSON array of the
+// ranges, and the ends of the period.
+constexpr const char* kAdjacentRows = R"sql(
+SELECT adjacent.* FROM (
+  SELECT (item -> 0)::INTEGER, (item -> 1)::BIGINT, (item -> 2)::BIGINT, (item -> 3)::BIGINT
+  FROM jsonb_array_elements($1::TEXT::JSONB) AS item) AS ranges(site, range_epoch, first_sequence, last_sequence),
+LATERAL (
+  (SELECT * FROM record_rows WHERE site_id = site AND (epoch, sequence) < (range_epoch, first_sequence)
+   ORDER BY epoch DESC, sequence DESC LIMIT 1)
+  UNION ALL
+  (SELECT * FROM record_rows WHERE site_id = site AND (epoch, sequence) > (range_epoch, last_sequence)
+   ORDER BY epoch, sequence LIMIT 1)) AS adjacent
+WHERE time_ms >= $2 AND time_ms < $3)sql";
 
 // COPY's binary format: a signature, no flags and no header extension; for each row its field count, and the
 // size and the bytes of each field; and a field count of -1. All numbers are big-endian.
@@ -158,7 +173,18 @@ SELECT * FROM ranges WHERE site_id >= 0)sql",
   }
 
   void scan_rows(const RecordFilter& filter, const RowVisitor& visit) override {
-    scan_result_rows(filter, [&](const Row& columns) { visit(read_row(columns)); });
+    const bool needs_check = filter.period != TimeRange{} && !filter.kind;
+    std::map<SiteIndex, KeySet> found_keys;
+    scan_result_rows(filter, [&](const Row& columns) {
+      const RecordRow row = read_row(columns);
+      if (needs_check && !row.is_damaged()) {
+        found_keys[row.stored.site].insert(row.stored.record.key);
+      }
+      visit(row);
+    });
+    if (!found_keys.empty()) {
+      check_period_index(filter, found_keys);
+    }
   }
 
   // The row comparison rules out the primary key, with which a rare kind would take a scan of the site's
@@ -188,6 +214,45 @@ WHERE site_id = $1 AND newest.kind_id = kind.kind_id ORDER BY epoch DESC, sequen
  private:
   Result query(const std::string& sql, std::integral auto... values) {
     return session_.query(sql, make_parameters(values...));
+  }
+
+  // No checksum covers `record_rows_by_period`, and one damaged entry can end a scan. So this throws if the
+  // primary key has a record of the period next to `found_keys` that the index does not find.
+  void check_period_index(const RecordFilter& filter, const std::map<SiteIndex, KeySet>& found_keys) {
+    std::string ranges;
+    for (const auto& [site, keys] : found_keys) {
+      for (const auto& [first, last] : keys.get_ranges()) {
+        ranges += fmt::format("{}[{}, {}, {}, {}]", ranges.empty() ? "" : ",", site, first.epoch,
+                              first.sequence, last.sequence);
+      }
+    }
+    const int64_t from_ms = filter.period.from_ms;
+    const int64_t to_ms = filter.period.to_ms;
+    const std::array parameters{Parameter(std::string_view("[" + ranges + "]")), Parameter(from_ms),
+                                Parameter(to_ms)};
+    for (const RecordRow& row : read_rows(session_.query(kAdjacentRows, parameters))) {
+      const SiteIndex site = row.stored.site;
+      const RecordKey key = row.stored.record.key;
+      if (row.is_damaged() || key < filter.keys.first || key > filter.keys.last ||
+          found_keys.at(site).contains(key)) {
+        continue;
+      }
+      // Outside a snapshot, the record may have been stored since the scan.
+      const std::string indexed_rows = fmt::format(kRowsInPeriod, fmt::format("site_id = {}", site),
+                                                   static_cast<int>(row.stored.record.kind), from_ms, to_ms);
+      if (query(fmt::format(
+                    "SELECT FROM record_rows WHERE (site_id, epoch, sequence) = ($1, $2, $3) AND ctid NOT IN "
+                    "(SELECT ctid FROM (SELECT {}) AS indexed)",
+                    indexed_rows),
+                site, key.epoch, key.sequence)
+              .get_row_count() > 0) {
+        throw std::runtime_error(
+            fmt::format("{}: an index is damaged, and lacks the record with site_id {}, epoch {} and "
+                        "sequence {}; run `REINDEX "
+                        "INDEX CONCURRENTLY record_rows_by_period`",
+                        session_.get_name(), site, key.epoch, key.sequence));
+      }
+    }
   }
 
   // The rows have `ctid` after the table's columns.

@@ -101,7 +101,7 @@ void PeerCopier::request_summary(int64_t now_ms, Peer& peer, uint32_t first_site
   remove_requests(peer,
                   [](const PeerMessage& request) { return std::holds_alternative<SummaryRequest>(request); });
   peer.summary_request = {make_request_id(), first_site,
- rows_.read_restore_id(peer.index, hooks_.get_archive().get_database())};
+                          rows_.read_restore_id(peer.index, hooks_.get_archive().get_database())};
   peer.is_comparing = true;
   peer.request_ms = now_ms;
   peer.requests.emplace(request_count_, peer.summary_request);
@@ -318,10 +318,11 @@ void PeerCopier::begin_commit() {
   }
   added_answer_count_ = row_request_count_ = 0;
   const auto is_complete = [](const PeerSite& site) { return site.copied && !site.copied->is_catching_up; };
-  has_copied_complete_peer_ = has_copied_complete_peer_ || std::ranges::any_of(peers_, [&](const Peer& peer) {
-    return (!options_.has_readers || (peer.has_current_rows && !peer.was_catching_up)) &&
-           std::ranges::all_of(peer.sites, is_complete);
-  });
+  has_copied_complete_peer_ =
+      has_copied_complete_peer_ || std::ranges::any_of(peers_, [&](const Peer& peer) {
+        return (!options_.has_readers || (peer.has_current_rows && !peer.was_catching_up)) &&
+               std::ranges::all_of(peer.sites, is_complete);
+      });
 }
 
 void PeerCopier::finish_commit(int64_t now_ms) {

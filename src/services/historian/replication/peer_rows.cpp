@@ -251,8 +251,9 @@ void PeerRowCopier::restart_pass(int64_t now_ms, size_t peer_index, Database& da
       last_key.assign(table.key_columns.size(), -1);
       if (table.layout->kind == TableKind::kLevels) {
         last_key[0] = table.period == LevelPeriod::kRecent ? position.horizon_ms
-                      : table.period == LevelPeriod::kFuture ? now_ms + position.clock_lead_ms
-                                      : query_integer(database, "SELECT peer_levels_ms FROM heartbeat");
+                      : table.period == LevelPeriod::kFuture
+                          ? now_ms + position.clock_lead_ms
+                          : query_integer(database, "SELECT peer_levels_ms FROM heartbeat");
       }
     }
   }
@@ -280,13 +281,14 @@ std::optional<RowRequest> PeerRowCopier::take_due_request(int64_t now_ms, size_t
   }
   Position& position = cursors_.at(peer_index);
   const CopiedTable& table = list_copied_tables()[position.table_index];
-  const int64_t table_end_value = table.period == LevelPeriod::kRecent ? now_ms + position.clock_lead_ms
-      : table.period == LevelPeriod::kFinal ? position.horizon_ms : INT64_MAX;
+  const int64_t table_end_value = table.period == LevelPeriod::kRecent  ? now_ms + position.clock_lead_ms
+                                  : table.period == LevelPeriod::kFinal ? position.horizon_ms
+                                                                        : INT64_MAX;
   for (auto& [end_key, cursor] : position.tables[position.table_index]) {
     if (!cursor.is_at_end && !std::exchange(cursor.is_requested, true)) {
       // A request can bound only the first column, so its answer may run into the next range.
-      const int64_t end_value = end_key[0] != INT64_MAX ? end_key[0] + (end_key[1] < 0 ? 0 : 1)
- : table_end_value;
+      const int64_t end_value =
+          end_key[0] != INT64_MAX ? end_key[0] + (end_key[1] < 0 ? 0 : 1) : table_end_value;
       return RowRequest{.table_index = static_cast<uint8_t>(position.table_index),
                         .last_key = cursor.last_key,
                         .end_value = end_value,

@@ -63,7 +63,7 @@ class PeerRowCopier {
 
   void store_alarm_action(Database& database, const StoreTable& table, std::span<const SqlValue> row);
 
-  std::map<size_t, Position> cursors_;  // By peer.
+  std::map<size_t, Position> cursors_;     // By peer.
   std::map<size_t, int64_t> restore_ids_;  // Likewise.
   std::vector<Batch> batches_;
   std::set<std::vector<uint8_t>> known_actions_;  // The stored ones up to `last_action_id_`, without ids.

@@ -35,9 +35,9 @@ void LevelHorizon::store_horizon(int64_t now_ms) {
     // With the margin and the pause, the other levels of a backlog need no further `restore_id`.
     horizon_ms_ = std::max<int64_t>(earliest_ms - kLevelDelayMs, 0);
     next_advance_ms_ = now_ms + kLevelDelayMs;
-    Statement(database_, "UPDATE earliest_horizons SET horizon_ms = ?1 WHERE horizon_ms > ?1").run(horizon_ms_);
-    Statement(database_, "INSERT INTO earliest_horizons VALUES(?, ?)")
-        .run(restore_id_, horizon_ms_);
+    Statement(database_, "UPDATE earliest_horizons SET horizon_ms = ?1 WHERE horizon_ms > ?1")
+        .run(horizon_ms_);
+    Statement(database_, "INSERT INTO earliest_horizons VALUES(?, ?)").run(restore_id_, horizon_ms_);
     restore_id_ = replace_restore_id(database_);
   } else if (now_ms >= next_advance_ms_) {
     horizon_ms_ = std::max(horizon_ms_, now_ms - kLevelDelayMs);
@@ -52,7 +52,8 @@ int64_t LevelHorizon::find_earliest_horizon_ms(int64_t restore_id) const {
   if (restore_id == restore_id_ || restore_id_ == 0) {
     return horizon_ms_;
   }
-  Statement query(database_, "SELECT coalesce(min(horizon_ms), 0) FROM earliest_horizons WHERE restore_id = ?");
+  Statement query(database_,
+                  "SELECT coalesce(min(horizon_ms), 0) FROM earliest_horizons WHERE restore_id = ?");
   query.bind(restore_id).step();
   return query.get(0);
 }
