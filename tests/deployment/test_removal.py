@@ -73,6 +73,9 @@ def test_a_revoked_site_is_added_again_only_with_new_keys(pilot):
     sites_text = (pilot.path / "sites.csv").read_text()
     pilot.edit_sites("^R6,.*\n", "")
     pilot.apply_scenario("--offline")
+    record_text = (pilot.deployment / "deployment.toml").read_text()
+    assert "add its row first" in pilot.apply_scenario("--offline", "--reinstate", "R6", expected_status=2)
+    assert (pilot.deployment / "deployment.toml").read_text() == record_text
     (pilot.path / "sites.csv").write_text(sites_text)
     assert "--reinstate R6" in pilot.apply_scenario("--offline", expected_status=2)
     pilot.apply_scenario("--offline", "--reinstate", "R6")

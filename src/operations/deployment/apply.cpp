@@ -130,6 +130,11 @@ class ScenarioChange {
     record_.set_scenario(city_);
     targets_ = plan_sites(city_, settings_, editor_.deployment.get_field_settings_path(), installed_, record_,
                           &storage_plan_);
+    for (const std::string& name : apply_.reinstated_sites) {
+      if (targets_[editor_.get_site_index(name)].state == ServiceState::kRetired) {
+        throw InputError(fmt::format("--reinstate {0}: the scenario has no site '{0}'; add its row first", name));
+      }
+    }
     installed_.resize(targets_.size(), {.state = ServiceState::kRetired});
     for (ControllerConfig& target : targets_) {
       ControllerConfig& installed = installed_[target.site.site];
