@@ -38,4 +38,15 @@ A tester showed that this attempt was worse than the bug:
 - With three historians and one dead, the first could stay `catching_up` for ever, if the second was still starting at its first answer.
 - It was incomplete. A historian that is restarted inside a partition has no downtime and forgets that it was dropped, so it showed `running` with 24 of 117 levels.
 
-**Left open.** A store that lacks only levels, beside a silent peer, leaves the phase (`restart_in_partition_hides_missing_levels.py`). A next attempt should raise `missing_history` without the phase, which also decides what readers use.
+**The second attempt** leaves the phase alone, and uses no duration. After each boot, every peer is in `heartbeat.uncopied_peer_bits` until one pass over its levels has ended. A silent peer gets there too while a gateway is unreachable.
+Such a bit raises `missing_history`, in the transaction that ends the phase, and the manual's rule for replacing a disk names both. A peer that returns from a silence is read again from the stored cursor. A third historian that lacks nothing stands for the silent one.
+
+**Tests.** `PeerCopyTest.ARestartBesideASilentPeerIsMissingHistoryUntilItsLevelsAreCopied` and `APartitionFromThePeerAndAGatewayIsMissingHistoryUntilTheLevelsAreCopied` were seen to fail without the fix.
+They replace the tester's script, which accepted only the phase as a sign. Its run now had the alarm, with 69 of 111 levels.
+
+**Cost.** The store cannot tell whether the silent peer has anything, so any restart beside a dead peer raises the alarm, until that peer returns, is replaced or is removed.
+
+## A peer that was catching up at its first answer
+
+`was_catching_up` was sampled once for each boot of a peer. With three historians and one dead, a new store therefore stayed `catching_up` for ever if the other had also just started.
+Now a peer that has caught up is read once more, and then stands for the dead one. `PeerCopyTest.APeerThatHasCaughtUpStandsForADeadThirdHistorian` was seen to fail without that.

@@ -29,8 +29,7 @@ since it may only be paused. An SQLite file counts only if the historian's addre
 - One restart of the removed historian, and 10 more bytes in `ProgramStatus`.
 - The comparison looks up each level, so it is slow on years of history. That has not been timed. Starting the historian avoids it.
 
-**Left open.** A level that reaches only the removed historian over 30 minutes after its date is behind both cursors, and is not copied from a running one.
-Nor is one that its fast clock has dated in the other's future: with 2 h, a tester lost 40% of an outage's levels (`removal_loses_levels_of_fast_clock.py`).
+The proof at first missed [late levels, and those of a fast clock](late-and-future-levels.md).
 
 **Tests.** `tests/peers/test_historian_removal.py`.
 

@@ -1,6 +1,6 @@
 # `apply --reinstate` of a site without a row prints "Done.", and then blocks `rotate-keys` and `apply` (TT11)
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** a tester, at c8044460. Severity: low. Source paths are under `src/`.
 
@@ -11,4 +11,6 @@ although N9 is no part of the scenario. By the code, every `revoke` of another s
 
 **Cause.** The revocation is cleared (`operations/deployment/apply.cpp:114`), but the file that TT6 leaves `active` is not rewritten (`:125`).
 
-**Script.** `tests/known_bugs/scripts/reinstate_without_row_blocks_changes.py`
+**Fix.** `apply` refuses to reinstate a site that the scenario lacks, before it changes anything.
+
+**Test.** `test_a_revoked_site_is_added_again_only_with_new_keys`.

@@ -62,6 +62,12 @@ TEST(StoreSelectorTest, AClockThatIsAheadDoesNotOutrankAStoresHealth) {
   }
 }
 
+TEST(StoreSelectorTest, AReaderPrefersTheClockWithWhichTheSitesAgree) {
+  const StoreHealth right{.heartbeat_ms = 900'000, .agreeing_clock_count = 9};
+  const StoreHealth ahead{.heartbeat_ms = 8'100'000, .agreeing_clock_count = 1};
+  EXPECT_EQ(select_best_store(std::array{std::optional(ahead), std::optional(right)}, 0, 1), 1);
+}
+
 TEST(StoreSelectorTest, AReaderLeavesAStoreThatHasLostOneSiteWhichAnotherHears) {
   StoreHealth hearing{.status_times_ms = std::vector<int64_t>(100, 800'000)};
   hearing.is_unreachable.resize(100);

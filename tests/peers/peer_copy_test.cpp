@@ -8,6 +8,7 @@
 #include "common/postgres_server.h"
 #include "common/reported_backup.h"
 #include "core/protocol/status_frame.h"
+#include "core/protocol/status_stamp.h"
 #include "platform/support/random.h"
 #include "services/historian/backup/restore.h"
 #include "services/historian/integrity/checked_tables.h"
@@ -66,20 +67,26 @@ class PeerCopyTest : public testing::TestWithParam<std::string> {
     return indices;
   }
 
-  // A status of the gateway that reaches only one historian, `delay_ms` after its date.
-  void send_level(size_t index, uint32_t depth_mm, int64_t delay_ms = 0) {
+  // From the gateway. Its stamp, if it has one, is the present.
+  void send_status(size_t index, const StatusEntry& entry) {
     StatusEntryBuffer buffer;
-    const size_t size =
-        encode_status_entry({0, get_clock_ms(index) - delay_ms, Status{depth_mm}}, false, buffer);
-    const std::vector entry = add_item_tag(std::span(buffer).first(size), derive_site_key_ring({}, 0));
+    const size_t size = encode_status_entry(entry, false, buffer);
+    const std::vector tagged = add_item_tag(std::span(buffer).first(size), derive_site_key_ring({}, 0));
     const uint8_t sequence = ++report_counts[index];
     std::array<uint8_t, kMaxBackhaulSize> report{};
     WireWriter writer(report);
     writer.write(
         ReportHeader{.sender = 0, .sequence = sequence, .newest_sequence = sequence, .next_report_s = 3600});
-    writer.write_bytes(std::span(entry).first(size + kStatusTagSize));
+    writer.write_bytes(std::span(tagged).first(size + kStatusTagSize));
+    const auto stamp = std::bit_cast<std::array<uint8_t, 4>>(convert_to_stamp(get_clock_ms(index)));
+    writer.write_bytes(std::span(stamp).first(entry.has_stamp ? kStatusStampSize : 0));
     historians[index].value().handle_message(get_clock_ms(index), 0, writer.get_written());
     historians[index].value().commit(get_clock_ms(index));
+  }
+
+  // It reaches only one historian, `delay_ms` after its date.
+  void send_level(size_t index, uint32_t depth_mm, int64_t delay_ms = 0) {
+    send_status(index, {0, get_clock_ms(index) - delay_ms, Status{depth_mm}});
     ASSERT_TRUE(has_level(index, depth_mm));
   }
 
@@ -528,6 +535,26 @@ TEST_P(PeerCopyTest, ALevelIsCopiedWhateverThePeersClockShows) {
     send_level(0, ++depth_mm);
     run_ticks(4);
     EXPECT_TRUE(has_level(1, depth_mm)) << lead_ms;
+  }
+}
+
+TEST_P(PeerCopyTest, AHistorianWithAWrongClockMisdatesNoLevelAndMeasuresNoLead) {
+  now_ms = 20'000'000;
+  start_historian(0);
+  uint32_t level_count = 0;
+  for (const int64_t lead_ms : {900'000, -7'200'000}) {
+    clock_leads_ms[1] = lead_ms;
+    start_historian(1);
+    run_ticks(2);
+    const Status status{.depth_mm = ++level_count, .progress = UploadProgress{.last_key = {1, 1}}};
+    send_status(0, {0, now_ms, status, true});
+    send_status(1, {0, now_ms, status, true});
+    now_ms += 10'000'000;
+    run_ticks(6);
+    for (const size_t index : {0, 1}) {
+      EXPECT_EQ(query_store(index, "SELECT count(*) FROM level_rows"), level_count) << lead_ms;
+      EXPECT_EQ(query_store(index, "SELECT count(*) FROM clock_steps WHERE step_ms = 0"), 1) << lead_ms;
+    }
   }
 }
 

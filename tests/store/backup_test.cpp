@@ -240,6 +240,28 @@ TEST_P(Backup, P3ARestoreAndAMoveKeepClockStepsAndAnnouncedEpochs) {
               ThrowsMessage<InputError>(HasSubstr("`clock_steps`")));
 }
 
+TEST_P(Backup, P3ARestoreKeepsTheFirstLeadOfABootUnlessALaterOneClearsIt) {
+  const auto store_leads = [&](std::initializer_list<int64_t> leads_ms) {
+    Database database(store.location, StoreAccess::kReadWrite);
+    database.execute("DELETE FROM clock_steps");
+    for (uint32_t epoch = 0; const int64_t lead_ms : leads_ms) {
+      Statement(database, "INSERT INTO clock_steps VALUES(?, ?, ?, ?, ?)")
+          .run_with_checksum(1, ++epoch, kHistorianClock, lead_ms);
+    }
+  };
+  store_leads({0, 100'000, 100'000});
+  back_up_and_report(store.location, path);
+  // As an empty store measures them after months of drift.
+  store_leads({600'000, 700'000, 0});
+  store.commit_full_scrub();
+  store.historian.reset();
+  restore_to(store.location);
+  Database database(store.location, StoreAccess::kReadOnly);
+  EXPECT_THAT(read_clock_steps(database),
+              ElementsAre(Field(&ClockStep::step_ms, 0), Field(&ClockStep::step_ms, 100'000),
+                          Field(&ClockStep::step_ms, 0)));
+}
+
 TEST_P(Backup, P2ABackupOfAStoreThatHasLostItsDiskDoesNotReplaceTheLastOne) {
   store.commit_reading(51);
   EXPECT_EQ(back_up_and_report(store.location, path).record_count, 53);
@@ -410,6 +432,11 @@ TEST_P(Backup, BothLevelsOfATimeThatASitesClockRepeatsAreKept) {
   }
   const auto has_both = ElementsAre(LevelRow{1, 1000, 1250, 0, 40}, LevelRow{1, 1001, 2000, 0, 40});
   EXPECT_THAT(read_levels(store.location), has_both);
+  store.commit_full_scrub();
+  {
+    Database database(store.location, StoreAccess::kReadOnly);
+    EXPECT_EQ(query_integer(database, "SELECT count(*) FROM levels WHERE is_verified = 1"), 2);
+  }
   store.historian.reset();
   restore_to(store.location);
   EXPECT_THAT(read_levels(store.location), has_both);

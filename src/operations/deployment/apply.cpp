@@ -132,7 +132,8 @@ class ScenarioChange {
                           &storage_plan_);
     for (const std::string& name : apply_.reinstated_sites) {
       if (targets_[editor_.get_site_index(name)].state == ServiceState::kRetired) {
-        throw InputError(fmt::format("--reinstate {0}: the scenario has no site '{0}'; add its row first", name));
+        throw InputError(
+            fmt::format("--reinstate {0}: the scenario has no site '{0}'; add its row first", name));
       }
     }
     installed_.resize(targets_.size(), {.state = ServiceState::kRetired});

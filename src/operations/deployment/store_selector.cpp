@@ -5,6 +5,7 @@
 
 #include "core/protocol/status_frame.h"
 #include "services/historian/historian_reader.h"
+#include "services/historian/store/clock_step_table.h"
 #include "services/historian/store/store_identity.h"
 
 namespace stormmesh {
@@ -27,6 +28,8 @@ std::optional<StoreHealth> read_health(const StoreLocation& location, uint32_t d
                        .is_catching_up = completeness.is_catching_up};
     for (const SiteStatus& status : reader.read_statuses()) {
       health.status_times_ms.push_back(status.time_ms ? *status.time_ms + status.clock_lead_ms : 0);
+      health.agreeing_clock_count +=
+          status.time_ms && std::abs(status.clock_lead_ms) < kMinClockStepMs ? 1 : 0;
       health.is_unreachable.push_back(status.reachability != Reachability::kReachable);
     }
     return health;
@@ -71,17 +74,19 @@ size_t select_best_store(std::span<const std::optional<StoreHealth>> stores, siz
     const std::optional<StoreHealth>& store = stores[index];
     bool is_older = false;
     bool is_cut_off = false;
+    bool has_wrong_clock = false;
     size_t missed_count = 0;
     for (const std::optional<StoreHealth>& other : stores) {
       if (store && other && other->is_advancing == store->is_advancing) {
         is_older |= has_older_heartbeat(*store, *other, clock_speed);
         is_cut_off |= lacks_statuses(*store, *other);
+        has_wrong_clock |= other->agreeing_clock_count > 2 * store->agreeing_clock_count;
         missed_count = std::max(missed_count, count_missed_sites(*store, *other));
       }
     }
     const bool has_stopped = store && !store->is_advancing;
     return std::tuple(!store, has_stopped, has_stopped && is_older, store && store->is_catching_up,
-                      is_cut_off, missed_count, is_older, index != current_index);
+                      is_cut_off, missed_count, has_wrong_clock, is_older, index != current_index);
   };
   size_t best_index = 0;
   for (size_t index = 1; index < stores.size(); ++index) {

@@ -12,6 +12,7 @@
 #include "services/historian/orders/order_table.h"
 #include "services/historian/store/alarm_actions.h"
 #include "services/historian/store/catalogue_table.h"
+#include "services/historian/store/clock_step_table.h"
 #include "services/historian/store/level_table.h"
 #include "services/historian/store/status_rows.h"
 #include "services/historian/store/store_identity.h"
@@ -74,6 +75,20 @@ void merge_rows(const StoreTable& table, Database& source, Database& target, std
              fmt::format("ON CONFLICT({}) DO UPDATE SET ({}) = (excluded.{}) WHERE {}",
                          fmt::join(list_key_columns(table), ", "), fmt::join(table.columns, ", "),
                          fmt::join(table.columns, ", excluded."), condition));
+}
+
+// The condition on which a row of a TableKind::kHistory table in the source replaces the target's.
+std::string format_history_condition(const StoreTable& table, bool is_source_later) {
+  if (table.name != "clock_steps") {
+    return is_source_later ? "TRUE" : "FALSE";
+  }
+  // As in a running historian, a later measurement only refines a lead or clears it. The rest is drift.
+  const auto format_condition = [](std::string_view later, std::string_view earlier) {
+    return fmt::format("({0}.step_ms = 0 OR abs({0}.step_ms - {1}.step_ms) < {2})", later, earlier,
+                       kMinClockStepMs);
+  };
+  return is_source_later ? format_condition("excluded", "clock_steps")
+                         : "NOT " + format_condition("clock_steps", "excluded");
 }
 
 void merge_levels(Database& source, Database& target, std::span<const TimeRange> periods) {
@@ -208,7 +223,7 @@ void merge_history_tables(MergeSource& merge_source, Database& target, const Tab
         break;
       case TableKind::kHistory:
         merge_rows(table, source, target,
-                   read_heartbeat_ms(source) >= read_heartbeat_ms(target) ? "TRUE" : "FALSE");
+                   format_history_condition(table, read_heartbeat_ms(source) >= read_heartbeat_ms(target)));
         break;
       case TableKind::kAlarmActions:
         merge_alarm_actions(source, target);

@@ -14,7 +14,7 @@
 namespace stormmesh {
 namespace {
 
-// The levels have three cursors. All dates are on the peer's clock.
+// The levels have three cursors.
 enum class LevelPeriod : uint8_t {
   kNone,
   kRecent,  // It follows the present, and misses the rows that reach the peer out of order.
@@ -242,6 +242,15 @@ void PeerRowCopier::set_level_summary(int64_t now_ms, size_t peer_index, const L
   cursors_[peer_index].clock_lead_ms = levels.now_ms - now_ms;
 }
 
+std::vector<int64_t> PeerRowCopier::list_clock_leads_ms() const {
+  std::vector<int64_t> leads_ms;
+  leads_ms.reserve(cursors_.size());
+  for (const auto& [peer_index, position] : cursors_) {
+    leads_ms.push_back(position.clock_lead_ms);
+  }
+  return leads_ms;
+}
+
 void PeerRowCopier::restart_pass(int64_t now_ms, size_t peer_index, Database& database) {
   const std::vector<CopiedTable>& tables = list_copied_tables();
   Position& position = cursors_[peer_index];
@@ -252,7 +261,7 @@ void PeerRowCopier::restart_pass(int64_t now_ms, size_t peer_index, Database& da
       if (table.layout->kind == TableKind::kLevels) {
         last_key[0] = table.period == LevelPeriod::kRecent ? position.horizon_ms
                       : table.period == LevelPeriod::kFuture
-                          ? now_ms + position.clock_lead_ms
+                          ? position.get_present_ms(now_ms)
                           : query_integer(database, "SELECT peer_levels_ms FROM heartbeat");
       }
     }
@@ -281,7 +290,7 @@ std::optional<RowRequest> PeerRowCopier::take_due_request(int64_t now_ms, size_t
   }
   Position& position = cursors_.at(peer_index);
   const CopiedTable& table = list_copied_tables()[position.table_index];
-  const int64_t table_end_value = table.period == LevelPeriod::kRecent  ? now_ms + position.clock_lead_ms
+  const int64_t table_end_value = table.period == LevelPeriod::kRecent  ? position.get_present_ms(now_ms)
                                   : table.period == LevelPeriod::kFinal ? position.horizon_ms
                                                                         : INT64_MAX;
   for (auto& [end_key, cursor] : position.tables[position.table_index]) {

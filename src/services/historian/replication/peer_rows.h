@@ -2,6 +2,7 @@
 // key, behind a cursor. The large tables are split into ranges, each with a cursor and one open request.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -25,6 +26,8 @@ class PeerRowCopier {
   void restart_peer(size_t peer_index, const LevelSummary& levels, Database& database);
   // For each summary, after restart_peer and before restart_pass.
   void set_level_summary(int64_t now_ms, size_t peer_index, const LevelSummary& levels);
+  // Over this historian's clock, of each peer that has answered in this boot.
+  std::vector<int64_t> list_clock_leads_ms() const;
   // Starts a pass over the tables, or returns to the first, so that a new alarm action does not wait for
   // years of levels. `now_ms` is on the deployment's clock.
   void restart_pass(int64_t now_ms, size_t peer_index, Database& database);
@@ -54,6 +57,9 @@ class PeerRowCopier {
     int64_t next_rescan_ms = 0;
     int64_t horizon_ms = 0;     // The peer's.
     int64_t clock_lead_ms = 0;  // Of the peer's clock.
+
+    // The peer dates levels by the sites' clocks if its own is wrong, so this is the later of two times.
+    int64_t get_present_ms(int64_t now_ms) const { return now_ms + std::max<int64_t>(clock_lead_ms, 0); }
   };
 
   struct Batch {

@@ -56,6 +56,7 @@ class Archive {
   void rotate_recent_records(SiteIndex site) { sites_[site].log.rotate_recent_records(); }
   // That the site routes through, or kNoSite.
   const StatusTable& get_statuses() const { return statuses_; }
+  ClockVote& get_clock_vote() { return statuses_.get_clock_vote(); }
   OrderQueue& get_orders() { return orders_; }
   CatchUp& get_catch_up() { return catch_up_; }
   ReceiptScheduler& get_receipts() { return receipts_; }

@@ -57,7 +57,8 @@ void scan_status_history(Database& database, const LevelVisitor& visit, int64_t 
 
 }  // namespace
 
-// A reading that is moved to a later time gets its checksum from the RowScrubber.
+// Only the statement finds the time of a reading that it moves, so it gets a checksum for each of the first
+// four. The RowScrubber marks a later one as unverified.
 LevelTable::LevelTable(Database& database)
     : database_(database),
       insert_(
@@ -65,7 +66,10 @@ LevelTable::LevelTable(Database& database)
           fmt::format(
               "INSERT INTO level_rows SELECT CAST(?1 AS INTEGER), coalesce(max(time_ms) + 1, ?2), CAST(?3 AS "
               "SMALLINT), CAST(?4 AS INTEGER), CAST(?5 AS SMALLINT), CASE WHEN count(*) = 0 THEN CAST(?7 AS "
-              "INTEGER) ELSE 0 END FROM {} HAVING {} ON CONFLICT DO NOTHING",
+              "INTEGER) ELSE CASE max(time_ms) - ?6 WHEN 0 THEN CAST(?8 AS INTEGER) WHEN 1 THEN CAST(?9 AS "
+              "INTEGER) "
+              "WHEN 2 THEN CAST(?10 AS INTEGER) WHEN 3 THEN CAST(?11 AS INTEGER) ELSE 0 END END FROM {} "
+              "HAVING {} ON CONFLICT DO NOTHING",
               kRowsInSecond, kIsNewReading)) {}
 
 void LevelTable::insert_status(SiteIndex site, int64_t time_ms, const Status& status) {
@@ -83,11 +87,15 @@ void LevelTable::insert_status(SiteIndex site, int64_t time_ms, const Status& st
 }
 
 void LevelTable::insert_row(const LevelRow& row) {
-  pass_parameters(row,
-                  [this](auto site, auto time_ms, auto asset, auto depth_mm, auto position, auto second_ms) {
-                    insert_.run(site, time_ms, asset, depth_mm, position, second_ms,
-                                Statement::compute_checksum(site, time_ms, asset, depth_mm, position));
-                  });
+  pass_parameters(
+      row, [this](auto site, auto time_ms, auto asset, auto depth_mm, auto position, auto second_ms) {
+        const auto compute_checksum = [&](int64_t stored_ms) {
+          return Statement::compute_checksum(site, stored_ms, asset, depth_mm, position);
+        };
+        insert_.run(site, time_ms, asset, depth_mm, position, second_ms, compute_checksum(time_ms),
+                    compute_checksum(second_ms + 1), compute_checksum(second_ms + 2),
+                    compute_checksum(second_ms + 3), compute_checksum(second_ms + 4));
+      });
 }
 
 void LevelTable::replace_rows(TimeRange period, std::span<const std::pair<LevelRow, bool>> rows) {

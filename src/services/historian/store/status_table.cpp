@@ -218,8 +218,12 @@ void StatusTable::add_status(const ReceivedEntry& received, const Status& status
     row.clock_lead_ms = received.entry.time_ms - *row.sampled_ms;
     // Without a stamp, a clock that is behind looks like a delay.
     if (status.progress && received.earliest_ms) {
-      clock_steps_.add_lead(received.time_ms, site, status.progress->last_key.epoch, row.clock_lead_ms,
-                            received.entry.time_ms - *received.earliest_ms);
+      const int64_t stamp_lead_ms = received.entry.time_ms - *received.earliest_ms;
+      clock_vote_.set_site_lead(site, stamp_lead_ms);
+      if (!clock_vote_.is_outvoted()) {
+        clock_steps_.add_lead(received.time_ms, site, status.progress->last_key.epoch, row.clock_lead_ms,
+                              stamp_lead_ms);
+      }
     }
   }
   // A controller that boots without readings knows nothing of the alarms that need them.
@@ -266,7 +270,9 @@ void StatusTable::add_liveness_report(const StatusEntry& entry, const LivenessRe
 int64_t StatusTable::correct_status_date_ms(const ReceivedEntry& received) const {
   const int64_t date_ms = received.entry.time_ms;
   const int64_t time_ms = sites_[received.entry.origin].timeline.correct_date_ms(received.time_ms, date_ms);
-  return std::abs(time_ms - date_ms) >= kMinClockStepMs ? time_ms - time_ms % kSamplePeriod.count() : date_ms;
+  return std::abs(time_ms - date_ms) >= kMinClockStepMs && !clock_vote_.is_outvoted()
+             ? time_ms - time_ms % kSamplePeriod.count()
+             : date_ms;
 }
 
 void StatusTable::add_record(int64_t now_ms, SiteIndex site, const Record& record) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/protocol/downlink_frame.h"
+#include "services/historian/ingest/clock_vote.h"
 #include "services/historian/ingest/site_alarms.h"
 #include "services/historian/ingest/site_timeline.h"
 #include "services/historian/ingest/status_collector.h"
@@ -27,6 +28,8 @@ class StatusTable {
   // Moves the stored times of arrival by `step_ms`, by which the historian's clock has been set, and to no
   // later than `boot_ms`.
   void follow_clock(int64_t boot_ms, int64_t step_ms);
+
+  ClockVote& get_clock_vote() { return clock_vote_; }
 
   // Ignores a status that is older than the row's, apart from the history.
   void add_entry(const ReceivedEntry& received);
@@ -102,6 +105,7 @@ class StatusTable {
   std::vector<SiteState> sites_;
   std::vector<Block> blocks_;
   ClockStepTable clock_steps_{catalogue_.size()};
+  ClockVote clock_vote_;
   int64_t boot_ms_ = 0;
   int64_t next_pruning_ms_ = 0;
 };

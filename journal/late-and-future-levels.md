@@ -1,0 +1,21 @@
+# The copy between historians missed late levels, and those of a wrong clock (LS3, WB1)
+
+**Found by** a reading of [the proof before a removal](proof-before-a-removal.md), and by a tester. With the second historian's clock 2 h ahead, `apply` removed it with exit status 0, and the kept store had 6 of the 138 levels of its outage.
+A level that arrived over 30 minutes after its date was never copied, nor was any level of a historian whose clock was that far behind.
+
+**Cause.** The historian that copied chose the periods by its own clock: up to the present, and again up to 30 minutes before it. Only the other store knows which dates it still gains.
+
+| option | verdict |
+| --- | --- |
+| Compare digests of each hour | Not built. Thinning makes equal histories differ, and the present hour always does. |
+| Number the levels in the order of arrival | Not built. A second index on the largest table. |
+| Read all levels again at a removal | Not built. It takes minutes, and does nothing for the replacement of a disk. |
+| The store that answers names its horizon (chosen) | One column, and one row for each backlog. |
+
+**Fix.** A store promises that it gains no level before its horizon, which follows its clock by 30 minutes. If it has to store one, the same transaction moves the horizon back and changes `restore_id`, as a restore does.
+`earliest_horizons` tells a peer how far to return from the id that it knew, however many changes it has missed. The first pass after a peer's boot has no upper bound. That pass is the proof for a removal, so the proof now depends on no clock.
+
+**Tests.** `PeerCopyTest.ALevelIsCopiedHoweverLateItArrives`, `ALevelIsCopiedWhateverThePeersClockShows` and `TheCopyThatAllowsARemovalHasTheLevelsOfAClockThatWasAhead` were seen to fail without the fix.
+The tester's script then had 137 of 137 levels.
+
+**Cost.** Schema 8. A summary has 25 more bytes. A backlog that is older than 30 minutes makes the peers read its period again, at most once for each 30 minutes of its length or its age.
