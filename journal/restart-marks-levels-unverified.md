@@ -6,6 +6,6 @@
 
 **Fix.** The statement gets the checksums for moves of 1 to 4 ms, and selects one. Reading the stored rows first would cost a round trip to PostgreSQL for each level, and PostgreSQL has no function for the checksum.
 
-**Test.** `Backup.BothLevelsOfATimeThatASitesClockRepeatsAreKept`.
+**Test.** `Backup.BothLevelsOfATimeThatASitesClockRepeatsAreKept`, seen to fail without the fix.
 
 **Left open.** A sixth different reading of one site in one sample period is still marked.

@@ -6,6 +6,6 @@
 
 **Fix.** A merge follows the rule of a running historian: a later measurement prevails only if it is 0, or differs by under 30 s. Always keeping the earlier row would bring back the false leads that a historian has cleared.
 
-**Test.** `Backup.P3ARestoreKeepsTheFirstLeadOfABootUnlessALaterOneClearsIt`.
+**Test.** `Backup.P3ARestoreKeepsTheFirstLeadOfABootUnlessALaterOneClearsIt`, seen to fail without the fix.
 
 **Left open.** Each historian measures a wrong clock for itself, so two stores can date that site's records one sample period apart.

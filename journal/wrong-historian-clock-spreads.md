@@ -15,6 +15,6 @@ With 2 h, `report` chose the wrong historian's store, and dated a spill 2 h late
 **Fix.** Each summary gives the peer's time, and each stamp a site's. While more sites agree with a peer's clock than with its own, a historian keeps the sites' dates and measures no lead; see `ClockVote`.
 Readers avoid a store with which fewer than half as many sites agree as with another.
 
-**Tests.** `PeerCopyTest.AHistorianWithAWrongClockMisdatesNoLevelAndMeasuresNoLead` and `StoreSelectorTest.AReaderPrefersTheClockWithWhichTheSitesAgree`.
+**Tests.** `PeerCopyTest.AHistorianWithAWrongClockMisdatesNoLevelAndMeasuresNoLead` and `StoreSelectorTest.AReaderPrefersTheClockWithWhichTheSitesAgree`, seen to fail without the fix.
 
 **Left open.** A historian that has reached no peer since its start has only its own clock, like an only historian, and its peers later copy what it dated meanwhile. A site with a wrong clock is not corrected by an outvoted historian, so its levels are stored under both dates.
