@@ -1,15 +1,27 @@
-# Three lockouts and a release within seconds, during a partition
+# A lockout outlasted its release, or an override stayed `pending`, after a partition
 
-**Status.** Open, and only partly traced.
+**Found by** `fault_search --partitions`, in 3 of 400 seeds from 720000000 and 2 of 300 from 730000000, and by `--historians --orders` in 1 of 640. None freed an actuator early.
 
-**Found by** `fault_search --partitions`, in 3 of 400 new seeds from 720000000. They fail alike at 9a942366. 720000003 and 720000020 are expected failures in `tests/fault_search`.
+A trace of each historian's orders, copies and attempts showed four causes. The earlier guess, that two historians had each taken a lockout, was right only for the first.
 
-| seed | what the operators did | what happened |
+| seeds | cause | fix |
 | --- | --- | --- |
-| 720000003 | One crew locked out at 3,012, 3,050 and 3,076 s, and released at 3,078 s. One of two historians was cut off until 3,063 s, and had crashed meanwhile. | The PLC executed the release at 3,135 s, and still held the second lockout. |
-| 720000040 | One crew locked out at 10,139, 10,140 and 10,142 s, and released at 10,145 s. One of three historians was cut off. | The first lockout latched at 10,245 s, after the release. |
-| 720000020 | An override followed a release by 8 s while one historian was cut off, and the other then crashed. | The first still had it as `pending` 35 minutes later. |
+| 720000003, 730001000 | A historian that was cut off took a lockout, whose copy was lost. After the partition it sent that lockout, or one that replaced it, at once, but asked for the copy again only after 90 s. Meanwhile a peer took or sent a release without knowing it. | With peers, an order that no gateway has logged is requested every 10 s. The limit of four requests without any record still protects a gateway that cannot upload. |
+| 720000032 | A release by name had two parts. One waited for its copy, so the part with the request's id was executed first and listed as done beside a latch. | That part waits with the others. |
+| 720000020 | Each override that nobody sent any more waited 10 minutes for its withdrawal, and each withdrawal restarted the timers of the others. Four of them took over 30 minutes. | One that this historian has stopped is withdrawn at once. Only an order that a peer's override can be waiting for restarts its timer. |
+| 630002054 | After a partition, the report without a lockout was handled one commit before the outcome of its release. The historian took the lockout for lost, and sent it again. | With peers, a lockout that has vanished from a PLC is sent again only once the site's log is stored up to that report, unless the PLC is new. |
 
-The first two leave an actuator locked, and none frees one. In both, two historians had probably each taken a lockout of that crew that the other did not know when the release chose its targets. That is read from the times, and not confirmed.
+730001022 passes too, and was not traced. 720000040 no longer failed before the fixes.
 
-`fault_search --historians --orders` had one more in 640 seeds: in 630002054 a lockout latched after its release, while one historian had no gateways and the other no peer.
+| option | why not |
+| --- | --- |
+| A release by name also ends each lockout of its owner that a historian learns of later | Nothing proves that this lockout was given first. If it was not, its crew loses its latch. |
+| Send no lockout without a copy once its command has ended | It would not latch while the gateways' disks fail. Not built. |
+
+**Tests.** `FaultSearch.PartitionsRegression` with those seeds, and `FaultSearch.HistoriansRegression630002054`. Each failed before the fixes. They were applied together, so the table's assignment rests on the traces.
+
+**Results.** With the four fixes, 0 of 420 new seeds of `--partitions` failed, and 0 of 60 of `--historians --orders`.
+
+**Cost.** Up to four more requests for a copy. A release of several lockouts can wait 5 s longer.
+
+**What is left.** A lockout whose command ended with exit status 1 can still reach a gateway in the seconds in which a peer takes its release. It then latches, and needs another release. No seed has shown that since.

@@ -21,4 +21,18 @@ so that the override [would not run twice](final-states-from-the-site.md#three-m
 
 **Cost.** None.
 
-**What is left.** A first override is still refused if its actuator has had no command in this boot before the gap, or if the controller restarts between logging its command and sending it. The operator must send it again.
+## The remaining cases, and the opposite error (OR4)
+
+It was still refused if its actuator had had no command in this boot, or if the controller restarted between logging its command and sending it. And a site with a new disk and a new PLC ran the old PLC's first override again.
+
+Version 0 now counts as a new PLC on evidence from the log:
+
+- After a gap, only if this boot has logged the override's command. A command is durable before it is sent, so no PLC has executed it otherwise.
+- Never if the PLC's last key names a logged setting, of any boot.
+- At a boot whose log has no earlier record, if the PLC has no key either. Overrides from before that boot are refused.
+
+Binding no override to version 0 would remove the doubt. It costs a round trip, and a release that nobody gave.
+
+**Tests.** `OrderOutcomeTest.AFirstOverrideSurvivesAPauseAtAPlcThatHasHadNoCommand`, `.AFirstOverrideSurvivesARestartBetweenTheRecordOfItsCommandAndThePlc` and `.AFirstOverrideIsNotRepeatedAtANewPlcByANewDisk`.
+
+**Cost.** One pass over the boot's records after such a gap. A first override that waits for a site with a new disk is refused if the PLC has never had a command, since that PLC looks new; so is one whose own command is lost at such a PLC just before a gap.

@@ -15,4 +15,18 @@
 
 **Cost.** After a restart, such a command waits until the site has refused the override or executed another order.
 
-**Left open.** The page lists a replaced override as `unknown` at once, so an attempt that is already in the mesh can start it until the later order arrives. A deployment's only historian still answers `unknown` after a restart, without waiting for the site.
+## The page, and a single historian
+
+The page still listed a replaced override as `unknown` at once, and a deployment's only historian answered `unknown` after a reboot. In both cases an attempt in the mesh could start it.
+
+- Readers of the present now list it as `pending` until its site has refused it or its duration has passed. The stored state is unchanged, because the historian's own decisions read it as "not to be sent".
+- The answer waits with or without peers, and every historian asks the site at once to refuse an override that it has stopped. Without peers it used to ask only if another override was running.
+
+`ReplacedOverride.ItIsListedAsPendingUntilItsSiteHasRefusedIt` and `.ItsCommandWaitsAfterARebootOfTheOnlyHistorian` show both.
+Three tests of `OrderClocks` expected such an override to stay `unknown` for ever. They now expect the site's refusal, `superseded`, and still that the PLC never has it.
+
+## An override that outlived its client
+
+`watch` repeats an override until it notices that the client has gone. If its author's later release was taken first, the override followed that release.
+The historian now refuses an override whose ticket precedes such a release: `DelayedRequests.AnOverrideThatIsStillRepeatedDoesNotFollowItsAuthorsLaterRelease`.
+Refusing it after any later order of its author broke `TheNextRepeatOfARunningProgramIsTaken`, and was not kept.

@@ -379,6 +379,21 @@ class MissingCopy : public CatchingUpWithTwoGateways {
     network.sites[kFarGateway].boot();
     network.run_for(1800);
   }
+
+  // The far gateway relays the attempts that have waited for it, so the target returns after those.
+  void submit_and_lose_lockout() {
+    target.stop();
+    network.sites[kFarGateway].stop();
+    lock_out("crew");
+    network.run_for(300);
+    network.sites[0].stop();
+    replace_historian_disk();
+    network.sites[kFarGateway].boot();
+    network.run_for(900);
+    target.boot();
+    network.run_for(1800);
+    ASSERT_THAT(read_orders(), IsEmpty());
+  }
 };
 
 TEST_F(MissingCopy, AReleaseByNameEndsAnOverrideThatIsRestoredAfterIt) {
@@ -387,6 +402,37 @@ TEST_F(MissingCopy, AReleaseByNameEndsAnOverrideThatIsRestoredAfterIt) {
   network.run_for(600);
   network.sites[0].boot();
   EXPECT_FALSE(run_until([&] { return !list_held_ids().empty(); }));
+}
+
+TEST_F(MissingCopy, AReleaseByNameEndsALockoutThatIsRestoredAfterIt) {
+  submit_and_lose_lockout();
+  ASSERT_TRUE(repeat_order(OrderAction::kRelease));
+  network.run_for(600);
+  network.sites[0].boot();
+  EXPECT_FALSE(run_until([&] { return target.actuator.is_locked_out; }));
+  EXPECT_THAT(read_states(), ElementsAre(OrderState::kSuperseded, OrderState::kAcknowledged));
+  network.start_historian();
+  EXPECT_FALSE(run_until([&] { return target.actuator.is_locked_out; }));
+}
+
+TEST_F(MissingCopy, P1AReleaseByNameSparesTheRestoredLockoutOfAnotherAuthor) {
+  submit_and_lose_lockout();
+  ASSERT_TRUE(try_order(OrderAction::kRelease, 0, "divers"));
+  network.run_for(600);
+  network.sites[0].boot();
+  EXPECT_TRUE(run_until([&] { return target.actuator.is_locked_out; }));
+  expect_latch_holds();
+}
+
+// Known bug (OR11): only the boot that took the release can tell that the lockout preceded it.
+TEST_F(MissingCopy, ALockoutThatIsRestoredAfterItsReleaseAndARestartLatches) {
+  submit_and_lose_lockout();
+  ASSERT_TRUE(repeat_order(OrderAction::kRelease));
+  network.run_for(600);
+  network.start_historian();
+  network.sites[0].boot();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(run_until([&] { return target.actuator.is_locked_out; })),
+                          "is_locked_out");
 }
 
 TEST_F(MissingCopy, P1ALockoutIsUnverifiedWhileACopyOfItsReleaseMayBeMissing) {

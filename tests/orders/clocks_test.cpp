@@ -206,7 +206,7 @@ TEST_F(OrderClocks, AnOverrideThatExpiredWhilePendingStaysExpiredAfterAStepBack)
   network.run_for(1800);
   replace_historian_disk();
   network.run_for(1800);
-  EXPECT_THAT(read_states(), ElementsAre(OrderState::kUnknown));
+  EXPECT_THAT(read_states(), ElementsAre(OrderState::kSuperseded));
   EXPECT_EQ(target.actuator.orders, OrderRegisters{});
 }
 
@@ -219,11 +219,11 @@ TEST_F(OrderClocks, AnExpiredOverrideIsNotSentByAnEmptyHistorianWhoseClockIsWith
   network.run_for(1200);
   target.boot();
   network.run_for(900);
-  EXPECT_THAT(read_states(), ElementsAre(OrderState::kUnknown));
+  EXPECT_THAT(read_states(), ElementsAre(OrderState::kSuperseded));
   EXPECT_EQ(target.actuator.orders, OrderRegisters{});
 }
 
-TEST_F(OrderClocks, AnOverrideThatIsRestoredFromACopyIsUnknownAndNotSent) {
+TEST_F(OrderClocks, AnOverrideThatIsRestoredFromACopyIsWithdrawn) {
   target.stop();
   submit_order(OrderAction::kOverride, 3600);
   network.run_for(600);
@@ -232,7 +232,7 @@ TEST_F(OrderClocks, AnOverrideThatIsRestoredFromACopyIsUnknownAndNotSent) {
   target.boot();
   network.run_for(900);
   EXPECT_THAT(list_held_ids(), IsEmpty());
-  EXPECT_THAT(read_states(), ElementsAre(OrderState::kUnknown));
+  EXPECT_THAT(read_states(), ElementsAre(OrderState::kSuperseded));
 }
 
 TEST_F(OrderClocks, AnOverrideThatIsRestoredLateDoesNotReplaceALaterOne) {

@@ -76,6 +76,15 @@ TEST_F(DelayedRequests, ARefusalIsFinalAlsoAcrossARestart) {
   EXPECT_EQ(deliver_submission(make_submission(client)).order_id, 0);
 }
 
+TEST_F(DelayedRequests, AnOverrideThatIsStillRepeatedDoesNotFollowItsAuthorsLaterRelease) {
+  Client client = start_client(kOverride);
+  network.run_for(5);
+  submit_order(kRelease);
+  network.run_for(600);
+  EXPECT_THAT(wait_for_final_answer(client).refusal, HasSubstr("since this override"));
+  EXPECT_THAT(list_held_ids(), IsEmpty());
+}
+
 TEST_F(DelayedRequests, LockoutsThatWaitTogetherForARestartTakeOneWordOfTheModule) {
   std::vector clients{start_client(kLockout), start_client(kLockout), start_client(kLockout)};
   network.run_for(60);

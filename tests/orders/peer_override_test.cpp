@@ -83,6 +83,34 @@ TEST_F(ReplacedOverride, ItsCommandWaitsAtAHistorianWhoseClockIsAhead) {
   expect_pending_until_site_returns();
 }
 
+TEST_F(ReplacedOverride, ItsCommandWaitsAfterARebootOfTheOnlyHistorian) {
+  network.peer_indices.clear();
+  ++network.historian_clock_id;
+  restart_historian(0);
+  ASSERT_TRUE(repeat_order(OrderAction::kOverride, 7200));
+  expect_pending_until_site_returns();
+}
+
+TEST_F(ReplacedOverride, ItIsListedAsPendingUntilItsSiteHasRefusedIt) {
+  const auto read_listed_order = [&] {
+    return open_reader().read_current_orders(network.get_historian_ms()).orders.at(0);
+  };
+  ASSERT_TRUE(repeat_order(OrderAction::kOverride, 7200));
+  network.run_for(300);
+  EXPECT_EQ(read_listed_order().state, OrderState::kPending);
+  EXPECT_TRUE(read_listed_order().is_withdrawn);
+  target.boot();
+  network.run_for(900);
+  EXPECT_EQ(read_listed_order().state, OrderState::kSuperseded);
+}
+
+TEST_F(ReplacedOverride, ItIsListedAsUnknownOnceItsDurationHasPassed) {
+  ASSERT_TRUE(repeat_order(OrderAction::kOverride, 7200));
+  network.run_for(3600);
+  EXPECT_EQ(open_reader().read_current_orders(network.get_historian_ms()).orders.at(0).state,
+            OrderState::kUnknown);
+}
+
 TEST_F(ReplacedOverride, ItsCommandWaitsAcrossARestartOfItsHistorian) {
   ASSERT_TRUE(repeat_order(OrderAction::kOverride, 7200));
   restart_historian(0);

@@ -192,6 +192,46 @@ TEST_F(OrderOutcomeTest, AFirstOverrideIsNotRepeatedAtAPlcThatWasReplacedInAPaus
   EXPECT_FALSE(run_until(120s, [&] { return read_held_orders().contains(1); }));
 }
 
+TEST_F(OrderOutcomeTest, AFirstOverrideSurvivesAPauseAtAPlcThatHasHadNoCommand) {
+  plc->pumps[0] = {.ignores_commands = true};
+  send_order(make_override(1));
+  ASSERT_TRUE(run_until(60s, [&] { return !list_records(RecordKind::kOrder).empty(); }));
+  plc->advance_time(30s);
+  plc->pumps[0].ignores_commands = false;
+  run_for(120s);
+  EXPECT_EQ(list_order_events(), (Events{{1, kApplied}}));
+}
+
+// The override has waited for 30 s at the historian when it is repeated.
+TEST_F(OrderOutcomeTest, AFirstOverrideSurvivesARestartBetweenTheRecordOfItsCommandAndThePlc) {
+  send_order(make_override(1));
+  ASSERT_TRUE(run_until(60s, [&] {
+    return std::ranges::any_of(list_records(RecordKind::kCommand), [&](const Record& command) {
+      return Reason{command.detail} == Reason::kOverride && command.key == plc->pumps[0].status.last_key;
+    });
+  }));
+  plc->pumps[0].ignores_commands = true;
+  ASSERT_TRUE(run_until(60s, [&] { return !list_records(RecordKind::kLatch).empty(); }));
+  ASSERT_FALSE(read_held_orders().contains(1));
+  plc->pumps[0].ignores_commands = false;
+  boot_controller();
+  run_for(10s);
+  send_order(make_override(1), 30s);
+  run_for(120s);
+  EXPECT_EQ(list_order_events(), (Events{{1, kApplied}}));
+}
+
+TEST_F(OrderOutcomeTest, AFirstOverrideIsNotRepeatedAtANewPlcByANewDisk) {
+  execute_order(make_override(1));
+  ASSERT_TRUE(read_held_orders().contains(1));
+  plc->pumps[0] = {};
+  reboot_controller(true);
+  send_order(make_override(1), 120s);
+  EXPECT_FALSE(run_until(120s, [&] { return read_held_orders().contains(1); }));
+  execute_order(make_override(2));
+  EXPECT_TRUE(read_held_orders().contains(2));
+}
+
 TEST_F(OrderOutcomeTest, AnOverrideLastsItsDurationAcrossBootsAndStepsOfTheControllersClock) {
   const uint32_t expected_clock_ms = plc->read_clock_ms() + 900'000;
   execute_order(make_override(1));

@@ -91,11 +91,14 @@ class StationTest : public testing::Test, FieldIo, Radio, Backhaul, Observer, Di
   }
 
   // Delivers `order` as a neighbour would.
-  void send_order(Order order) {
+  void send_order(Order order, Duration age = {}) {
     order.site = config.site;
     std::array<uint8_t, kMaxDownlinkSize> frame;
-    const size_t size = encode_downlink(
-        {.serial = order.id, .hop_limit = 1, .body = SignedOrder{order, sign_order({}, order)}}, frame);
+    const size_t size = encode_downlink({.serial = order.id + static_cast<uint32_t>(age.count()),
+                                         .hop_limit = 1,
+                                         .body = SignedOrder{order, sign_order({}, order)},
+                                         .age_ms = static_cast<uint32_t>(age.count())},
+                                        frame);
     loop_->handle_frame({.neighbour_index = 0, .payload = std::span(frame).first(size)});
   }
 

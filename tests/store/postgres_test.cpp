@@ -1,5 +1,6 @@
 // P2 on PostgreSQL: nothing is acknowledged before a synchronous standby has it.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <csignal>
@@ -68,6 +69,16 @@ TEST_F(Failover, P2AReaderSeesWhatTheStandbyHasNotReplayed) {
   standby.wait_for_row("SELECT WHERE pg_get_wal_replay_pause_state() = 'paused'");
   store.commit_reading(1);
   EXPECT_EQ(read_all_records(store.location).size(), 1);
+}
+
+// Known bug (OR9): the historian has one connection, whose every commit waits for the standby.
+TEST_F(Failover, ALockoutWaitsForADeadStandby) {
+  standby.crash();
+  auto canceller = std::async(std::launch::async, [&] { primary.wait_for_row(kCancelWait); });
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_NO_THROW(store.historian->submit_order(0, {1, 0, OrderAction::kLockout, 0, 0, "crew"})),
+      "committed locally");
+  canceller.get();
 }
 
 TEST_F(Failover, P2ACancelledWaitForTheStandbyAcknowledgesNothing) {

@@ -94,6 +94,8 @@ export interface Order {
   restored?: boolean;
   /** The PLC has lost this lockout, and the historian sends it again. It has `ended_s`. */
   is_resent?: boolean;
+  /** This pending override is no longer sent, but its site has yet to refuse it. */
+  is_withdrawn?: boolean;
   /** The outcome with which its site has ended it. */
   end_cause?: string;
   /** Why the historian did not take it. */

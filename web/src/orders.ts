@@ -109,7 +109,10 @@ export function createOrderBadge(order: Order, orders: Order[]): HTMLElement {
     );
   }
   if (order.state === "pending") {
-    return createBadge("pending", PENDING_TEXTS[order.action]);
+    return createBadge(
+      "pending",
+      order.is_withdrawn ? "pending: withdrawn, but may still start" : PENDING_TEXTS[order.action],
+    );
   }
   if (order.refusal !== undefined) {
     return createNote(`refused: ${order.refusal}`);

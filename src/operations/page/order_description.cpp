@@ -23,6 +23,9 @@ PageJson describe_order(const StoredOrder& order) {
   if (order.state == OrderState::kRefused) {
     json["refusal"] = order.refusal;
   }
+  if (order.is_withdrawn) {
+    json["is_withdrawn"] = true;
+  }
   if (order.is_restored) {
     json["restored"] = true;
   }

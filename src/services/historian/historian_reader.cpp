@@ -103,20 +103,30 @@ std::vector<StoredOrder> HistorianReader::read_orders() const { return read_stor
 
 CurrentOrders HistorianReader::read_current_orders(int64_t now_ms) const {
   OrderSelection selection = select_current_orders(*database_);
-  return {read_stored_orders(*database_, selection.condition),
-          describe_active_orders(now_ms, selection.condition), std::move(selection.counts)};
+  const std::map<ActuatorId, ActuatorOrders> actuators =
+      read_actuator_orders(*database_, selection.condition);
+  CurrentOrders current{read_stored_orders(*database_, selection.condition),
+                        describe_active_orders(now_ms, actuators), std::move(selection.counts)};
+  for (StoredOrder& order : current.orders) {
+    if (may_withdrawn_override_start(now_ms, actuators.at(get_actuator(order)), order)) {
+      --current.counts[std::exchange(order.state, OrderState::kPending)];
+      ++current.counts[OrderState::kPending];
+      order.is_withdrawn = true;
+    }
+  }
+  return current;
 }
 
 std::vector<ActiveOrderStatus> HistorianReader::read_active_orders(int64_t now_ms) const {
-  return describe_active_orders(now_ms, select_current_orders(*database_).condition);
+  return describe_active_orders(
+      now_ms, read_actuator_orders(*database_, select_current_orders(*database_).condition));
 }
 
-std::vector<ActiveOrderStatus> HistorianReader::describe_active_orders(int64_t now_ms,
-                                                                       const std::string& condition) const {
+std::vector<ActiveOrderStatus> HistorianReader::describe_active_orders(
+    int64_t now_ms, const std::map<ActuatorId, ActuatorOrders>& actuators) const {
   // Enough to find the last command of an actuator whose neighbours at the site keep moving.
   constexpr size_t kCommandCount = 256;
   const std::vector<StatusRow> rows = read_status_rows(*database_);
-  const std::map<ActuatorId, ActuatorOrders> actuators = read_actuator_orders(*database_, condition);
   const Catalogue catalogue = read_catalogue();
   std::vector<ActiveOrderStatus> orders;
   for (const auto& [actuator, entry] : actuators) {

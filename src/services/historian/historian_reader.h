@@ -159,7 +159,8 @@ class HistorianReader {
   std::vector<StoreAlarm> read_store_alarms() const { return read_latest_store_alarms(*database_); }
 
  private:
-  std::vector<ActiveOrderStatus> describe_active_orders(int64_t now_ms, const std::string& condition) const;
+  std::vector<ActiveOrderStatus> describe_active_orders(
+      int64_t now_ms, const std::map<ActuatorId, ActuatorOrders>& actuators) const;
 
   std::unique_ptr<class Database> database_;
 };

@@ -46,9 +46,16 @@ bool has_override_acted(const Sample& sample, const ReceivedOrder& received) {
          reading.last_change_ms >= received.expires_at_ms - order.duration_ms;
 }
 
-// Whether the PLC's last command is a setting of the boot `epoch`. Then it has executed no order since.
-bool is_last_command_setting(const EventLog& log, const ActuatorReading& reading, uint32_t epoch) {
-  return reading.has_control_block && reading.last_key.epoch == epoch && find_last_command(log, reading);
+// Whether the boot `epoch` may have sent the command of the order `id`, which it logs first.
+bool may_have_commanded_order(const EventLog& log, uint32_t epoch, uint32_t id) {
+  LogCursor cursor = log.find_cursor_after({epoch, 0});
+  SectorBuffer buffer;
+  while (const std::optional<Record> record = log.read_next(cursor, &buffer)) {
+    if (record->kind == RecordKind::kLatch && record->amount == id) {
+      return true;
+    }
+  }
+  return log.has_read_failed(cursor);
 }
 
 }  // namespace
@@ -83,8 +90,10 @@ bool OrderBook::replay_reports(const EventLog& log) {
   LogCursor cursor = log.find_replay_cursor();
   SectorBuffer buffer;
   bool is_complete = true;
+  is_disk_new_ = true;
   do {
     while (const std::optional<Record> record = log.read_required_record(cursor, &buffer)) {
+      is_disk_new_ = is_disk_new_ && record->key.epoch == epoch_;
       if (record->asset < actuators_.size() && stored.is_outdated_by(*record)) {
         unrecalled_mask_ &= ~(1U << record->asset);
       }
@@ -142,9 +151,18 @@ bool OrderBook::check_registers(const Sample& sample, const EventLog& log) {
     Actuator& actuator = actuators_[index];
     const ActuatorReading& reading = sample.actuators[index];
     if (follows_long_gap && actuator.stage == Stage::kLogged &&
-        actuator.received.order.action == OrderAction::kOverride &&
-        !is_last_command_setting(log, reading, epoch_)) {
+        actuator.received.order.action == OrderAction::kOverride && actuator.reporter.get_version() == 0 &&
+        may_have_commanded_order(log, epoch_, actuator.received.order.id)) {
       actuator.reporter.record_unseen_override();
+    }
+    if (reading.has_control_block) {
+      // A new disk does not show what the PLC's predecessor has executed. A PLC whose last command is a
+      // logged setting has been here since, and has executed no order.
+      if (is_disk_new_ && reading.last_key == RecordKey{}) [[unlikely]] {
+        actuator.reporter.record_unseen_override();
+      } else if (actuator.reporter.has_unseen_override() && find_last_command(log, reading)) [[unlikely]] {
+        actuator.reporter.clear_unseen_override();
+      }
     }
     actuator.reporter.observe_local_latch(reading, sample.time_ms);
     if (actuator.stage == Stage::kRestoring) {
@@ -170,6 +188,7 @@ bool OrderBook::check_registers(const Sample& sample, const EventLog& log) {
       actuator.stage = Stage::kRestoring;
     }
   }
+  is_disk_new_ = is_disk_new_ && !sample.actuators.front().has_control_block;
   return has_changed;
 }
 
@@ -180,7 +199,8 @@ bool OrderBook::has_work() const {
 }
 
 bool OrderBook::is_blank() const {
-  return unrecalled_mask_ == 0 && std::ranges::all_of(actuators_, [](const Actuator& actuator) {
+  return unrecalled_mask_ == 0 && !is_disk_new_ &&
+         std::ranges::all_of(actuators_, [](const Actuator& actuator) {
            return actuator.stage == Stage::kNone && actuator.reporter.is_blank();
          });
 }

@@ -74,7 +74,8 @@ class OrderBook {
 
   int64_t last_sample_ms_ = 0;
   uint32_t epoch_;
-  bool is_shadow_;
+  bool is_shadow_ : 1;
+  bool is_disk_new_ : 1 = false;  // The log has no earlier boot's record, until a sample has the registers.
   bool has_logged_sample_ = false;
   uint8_t copy_count_ = 0;
   uint8_t failed_scan_count_ = 0;

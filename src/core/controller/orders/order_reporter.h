@@ -24,6 +24,8 @@ class OrderReporter {
 
   // Before the first sample after a gap in which the PLC may have executed an override, and been replaced.
   void record_unseen_override() { has_unseen_override_ = true; }
+  bool has_unseen_override() const { return has_unseen_override_; }
+  void clear_unseen_override() { has_unseen_override_ = false; }
   // For each sample.
   void observe_local_latch(const ActuatorReading& reading, int64_t time_ms) {
     // A new PLC does not know when the old one's latch was cleared. It also starts from version 0 again, for

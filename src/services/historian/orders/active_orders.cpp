@@ -63,6 +63,12 @@ bool are_reports_outdated(const std::map<ActuatorId, ActuatorOrders>& actuators,
   return progress.order_digest != 0 && progress.order_digest != digest && progress.last_key >= last_key;
 }
 
+// The expiry of a peer's override is on another clock.
+bool may_withdrawn_override_start(int64_t now_ms, const ActuatorOrders& entry, const StoredOrder& order) {
+  return order.action == OrderAction::kOverride && order.is_authentic && entry.may_take_effect(order) &&
+         (now_ms < order.expires_at_ms || order.base_version == kPeerVersion);
+}
+
 std::vector<ActiveOrderStatus> list_active_orders(int64_t now_ms, std::optional<int64_t> status_ms,
                                                   const ActuatorOrders& entry) {
   const OrderSet held = entry.get_held_orders();

@@ -44,6 +44,8 @@ struct ActiveOrderStatus {
 
 // Whether a site with this status reads the order registers of its I/O modules.
 bool reads_order_registers(OperatingMode mode, AlarmBits alarm_bits);
+// Whether `order` is an override that is no longer sent, and that an attempt in transit can still start.
+bool may_withdrawn_override_start(int64_t now_ms, const ActuatorOrders& entry, const StoredOrder& order);
 // Whether the site's last status shows other registers than its stored reports, and is not older than those.
 bool are_reports_outdated(const std::map<ActuatorId, ActuatorOrders>& actuators, SiteIndex site,
                           const UploadProgress& progress);

@@ -53,6 +53,7 @@ void OrderQueue::handle_status(int64_t now_ms, SiteIndex site, int64_t time_ms, 
   }
   const uint32_t epoch = status.progress->last_key.epoch;
   site_clocks_[site] = {epoch, time_ms - now_ms, clock_lead_ms};
+  stored_keys_[site] = std::max(stored_keys_[site], stored_key);
   has_lost_commits_ |= status.progress->acknowledged_key > stored_key;
   if (!reads_order_registers(status.condition.mode, status.condition.alarm_bits)) {
     return;
@@ -168,6 +169,10 @@ void OrderQueue::retire_outdated_copies(int64_t now_ms, RecordStore& store,
 
 // Every boot may be on an old disk, of which a missing gateway may be the only witness.
 void OrderQueue::mark_unverified_lockouts(bool lacks_gateway) {
+  lacks_gateway_ = lacks_gateway;
+  if (!lacks_gateway) {
+    name_release_ids_.clear();
+  }
   for (auto& [actuator, entry] : actuators_) {
     for (const uint32_t id : entry.get_held_orders().ids) {
       const auto found = entry.orders.find(id);
@@ -225,6 +230,7 @@ void OrderQueue::handle_received_record(int64_t now_ms, SiteIndex site, const Re
 
 void OrderQueue::handle_stored_record(int64_t now_ms, SiteIndex site, const Record& record,
                                       RecordStore& store) {
+  stored_keys_[site] = std::max(stored_keys_[site], record.key);
   if (record.kind == RecordKind::kOrderCopy) {
     handle_copy(now_ms, site, record, std::bind_front(&RecordStore::find_record, &store, site));
   } else if (record.kind == RecordKind::kOrder && has_actuator(site, record.asset)) {
@@ -336,7 +342,17 @@ void OrderQueue::restore_order(int64_t now_ms, StoredOrder order) {
       withdraw_override(*other);
     }
   }
+  // A gateway that was dead may return a lockout after its release. Without peers it was given before this
+  // boot. The date proves nothing, and only spares one of a historian that is being added.
+  const auto release = name_release_ids_.find({actuator, normalise_author(order.author)});
+  const bool is_released = !has_peers() && release != name_release_ids_.end() && order.is_authentic &&
+                           order.action == OrderAction::kLockout && !entry.orders.contains(order.id) &&
+                           order.submitted_ms < options_.boot_ms;
+  const uint32_t id = order.id;
   write_order(now_ms, std::move(order));
+  if (is_released && !entry.has_successor(id)) {
+    link_successor(actuator, id, release->second, true);
+  }
   update_states(now_ms, actuator);
 }
 

@@ -20,6 +20,8 @@ namespace stormmesh {
 namespace {
 
 constexpr int64_t kCopyRetryPeriodMs = 90'000;
+// With peers, for an order that no gateway has logged. Until one has, they decide without that order.
+constexpr int64_t kFirstCopyRetryPeriodMs = 2 * kSamplePeriod.count();
 // A gateway's ring holds a copy for a week.
 constexpr int64_t kCopyRenewalPeriodMs = 86'400'000;
 
@@ -171,6 +173,23 @@ bool OrderQueue::is_request_overtaken(int64_t now_ms, const OrderRequest& reques
          });
 }
 
+// A `watch` repeats an override whose client has gone, while that operator releases the actuator.
+void OrderQueue::check_later_releases(int64_t given_ms, const OrderRequest& request) const {
+  const ActuatorId actuator = get_actuator(request);
+  for (auto taken = first_sent_times_ms_.lower_bound({actuator, 0});
+       request.action == OrderAction::kOverride && request.is_age_known && !request.is_dry_run &&
+       taken != first_sent_times_ms_.end() && taken->first.first == actuator;
+       ++taken) {
+    const StoredOrder& order = *find_order(actuator, taken->first.second);
+    if (taken->second > given_ms + request.age_error_ms && is_release(order.action) &&
+        is_same_author(order.author, request.author)) {
+      throw InputError(fmt::format("{}: '{}' has given {} {} since this override",
+                                   catalogue_[actuator.site].actuators[actuator.index], order.author,
+                                   get_order_action_name(order.action), order.id));
+    }
+  }
+}
+
 void OrderQueue::add_new_order(StoredOrder order, int64_t given_ms) {
   const OrderReference reference{get_actuator(order), order.id};
   for (const RecordRow& row : database_.get_records().read_newest_rows(order.site, 1, kAllRecordKindBits)) {
@@ -200,6 +219,7 @@ std::optional<StoredOrder> OrderQueue::submit(int64_t now_ms, const OrderRequest
       admit_request(request, make_requested_order(now_ms, select_id(request), request),
                     {catalogue_[actuator.site].actuators[actuator.index], entry, is_entry_current,
                      [&](const StoredOrder& order) { return compare_order(given_ms, request, order); }});
+  check_later_releases(given_ms, request);
   if (orders.empty() || request.is_dry_run || is_request_overtaken(now_ms, request)) {
     return std::nullopt;
   }
@@ -214,6 +234,12 @@ std::optional<StoredOrder> OrderQueue::submit(int64_t now_ms, const OrderRequest
   }
   for (const StoredOrder& order : orders) {
     add_new_order(order, given_ms);
+  }
+  if (request.action == OrderAction::kRelease && request.target_id == 0 && given_ms >= options_.boot_ms &&
+      lacks_gateway_) {
+    name_release_ids_.try_emplace(
+        {actuator, normalise_author(request.owner.empty() ? request.author : request.owner)},
+        orders.back().id);
   }
   update_states(now_ms, actuator);
   transaction.commit();
@@ -343,11 +369,8 @@ std::vector<OutgoingOrder> OrderQueue::list_outgoing_orders(int64_t now_ms, cons
   for (const auto& item : due_orders_) {
     const auto& [actuator, due_orders] = item;
     const auto due = std::ranges::find_if(due_orders, [&](const DueOrder& order) {
-      // The site logs the held order as the target, so only a copy tells a peer which lockout is released.
-      const StoredOrder& stored = *find_order(item.first, order.id);
-      const bool awaits_copy = has_peers() && is_release(stored.action) && !stored.is_replicated() &&
-                               order.held_target_id != 0 && order.held_target_id != stored.target_id;
-      return !awaits_copy && is_end_known(view, {item.first, order.id});
+      return !is_waiting_for_copy(item.first, order) && is_end_known(view, {item.first, order.id}) &&
+             !may_have_unstored_end(*find_order(item.first, order.id));
     });
     if (due == due_orders.end()) {
       continue;
@@ -384,7 +407,9 @@ std::vector<Order> OrderQueue::take_due_copies(int64_t now_ms, const OrderView& 
     // each lockout of which it has a copy and no successor.
     const bool may_have_ended = (order.has_copy || has_peers()) && !is_release(order.action);
     const auto awaits_copy = [](const StoredOrder* other) { return other->is_authentic && !other->has_copy; };
-    if (due_ms <= now_ms && unanswered_copy_counts_[reference] < kMaxUnansweredCount &&
+    const bool is_unknown_to_peers = has_peers() && !order.has_copy && copy_index_.count_copies(order) == 0;
+    const int64_t advance_ms = is_unknown_to_peers ? kCopyRetryPeriodMs - kFirstCopyRetryPeriodMs : 0;
+    if (due_ms - advance_ms <= now_ms && unanswered_copy_counts_[reference] < kMaxUnansweredCount &&
         (!may_have_ended || is_end_known(view, reference)) &&
         (!has_peers() || is_covered(view, reference) ||
          std::ranges::none_of(actuators_.at(reference.first).list_direct_successors(order.id),

@@ -129,12 +129,16 @@ class OrderQueue {
   bool is_given_before(const StoredOrder& order, int64_t time_ms) const;
   Precedence compare_order(int64_t given_ms, const OrderRequest& request, const StoredOrder& order) const;
   bool is_request_overtaken(int64_t now_ms, const OrderRequest& request) const;
+  void check_later_releases(int64_t given_ms, const OrderRequest& request) const;
   void add_new_order(StoredOrder order, int64_t given_ms);
   bool has_peers() const { return !options_.peer_indices.empty(); }
   bool is_attended(const OrderView& view, const OrderReference& reference) const;
   bool is_covered(const OrderView& view, const OrderReference& reference) const;
   bool is_followed_by_unknown_order(const OrderReference& reference) const;
   bool is_end_known(const OrderView& view, const OrderReference& reference) const;
+  bool is_waiting_for_copy(ActuatorId actuator, const DueOrder& due) const;
+  bool may_have_unstored_end(const StoredOrder& order) const;
+  bool has_due_command(ActuatorId actuator) const;
   void withdraw_override(const StoredOrder& order);
   void withdraw_unconfirmed_order(const StoredOrder& order);
   void disown_override(StoredOrder& order) const;
@@ -176,7 +180,10 @@ class OrderQueue {
   std::map<OrderReference, int64_t> orphan_times_ms_;
   // With peers: the last outcome kApplied that arrived before its order.
   std::map<ActuatorId, LoggedOutcome> unknown_executions_;
+  // By normalised owner: the first release by name that was given since this boot, while `lacks_gateway_`.
+  std::map<std::pair<ActuatorId, std::string>, uint32_t> name_release_ids_;
   std::map<SiteIndex, SiteClock> site_clocks_;
+  std::map<SiteIndex, RecordKey> stored_keys_;        // Each site's log is stored at least this far.
   std::map<OrderReference, RecordKey> closing_keys_;  // See ActuatorOrders::find_closing_outcome.
   std::map<ActuatorId, ReleaseReceipt> release_receipts_;
   OrderCopyIndex copy_index_{database_, catalogue_, options_};
@@ -187,6 +194,7 @@ class OrderQueue {
   uint64_t anonymous_request_count_ = 0;
   int64_t next_expiry_ms_ = INT64_MAX;
   int64_t next_renewal_ms_ = 0;
+  bool lacks_gateway_ = false;     // This boot has yet to read a gateway's log.
   bool has_lost_commits_ = false;  // The store is known to be older than an earlier boot left it.
 };
 

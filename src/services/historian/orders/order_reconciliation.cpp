@@ -69,6 +69,27 @@ bool OrderQueue::is_end_known(const OrderView& view, const OrderReference& refer
          (view.is_current(reference.first.site) && !suspended_orders_.contains(reference));
 }
 
+// The site logs the held order as the target of a release, so only a copy tells a peer which lockout is
+// released. The part that has the request's id waits with the others, since it stands for all of them.
+bool OrderQueue::is_waiting_for_copy(ActuatorId actuator, const DueOrder& due) const {
+  return has_peers() && std::ranges::any_of(due_orders_.at(actuator), [&](const DueOrder& other) {
+           const StoredOrder& part = *find_order(actuator, other.id);
+           return (part.id == due.id || part.id == derive_release_part_id(due.id, part.target_id)) &&
+                  is_release(part.action) && !part.is_replicated() && other.held_target_id != 0 &&
+                  other.held_target_id != part.target_id;
+         });
+}
+
+// A report that lacks a lockout can overtake the outcome of a peer's release. A new PLC has had no release.
+bool OrderQueue::may_have_unstored_end(const StoredOrder& order) const {
+  const ActuatorOrders& entry = actuators_.at(get_actuator(order));
+  const LoggedOutcome* end = entry.outcomes.find_outcome(order.id, OrderOutcome::kEndedUnknown);
+  const auto stored_key = stored_keys_.find(order.site);
+  return has_peers() && order.action == OrderAction::kLockout && end != nullptr &&
+         entry.get_held_orders().version != 0 &&
+         (stored_key == stored_keys_.end() || stored_key->second < end->key);
+}
+
 // `needs_copy` unless the logs show the link already.
 void OrderQueue::link_successor(ActuatorId actuator, uint32_t target_id, uint32_t successor_id,
                                 bool needs_copy) {
@@ -170,8 +191,7 @@ int64_t OrderQueue::compute_max_expiry_ms(const StoredOrder& order) const {
 OrderState OrderQueue::get_answered_state(int64_t now_ms, const StoredOrder& order) const {
   const ActuatorOrders& entry = actuators_.at(get_actuator(order));
   // A peer or an earlier boot may have sent it just before it was withdrawn.
-  const bool may_start = has_peers() && order.action == OrderAction::kOverride &&
-                         entry.may_take_effect(order) &&
+  const bool may_start = order.action == OrderAction::kOverride && entry.may_take_effect(order) &&
                          now_ms < compute_max_expiry_ms(order) + kMaxAcknowledgementDelayMs;
   return may_start ? OrderState::kPending : entry.get_answered_state(now_ms, order);
 }
@@ -194,6 +214,16 @@ void OrderQueue::withdraw_unconfirmed_order(const StoredOrder& order) {
   lockout.target_id = 0;
   save_order(lockout);
   copy_due_ms_.erase({get_actuator(order), order.id});
+}
+
+// Whether an order other than a withdrawal is due, for which a peer's override may be waiting.
+bool OrderQueue::has_due_command(ActuatorId actuator) const {
+  const auto due_orders = due_orders_.find(actuator);
+  return due_orders != due_orders_.end() && std::ranges::any_of(due_orders->second, [&](const DueOrder& due) {
+           const StoredOrder& order = *find_order(actuator, due.id);
+           return order.action != OrderAction::kOverride ||
+                  (order.state == OrderState::kPending && !order.is_sent_by_peer());
+         });
 }
 
 void OrderQueue::withdraw_abandoned_orders(int64_t now_ms, const OrderView& view,
@@ -227,15 +257,13 @@ void OrderQueue::withdraw_abandoned_orders(int64_t now_ms, const OrderView& view
       orphan = orphan_times_ms_.erase(orphan);
       continue;
     }
-    // Without peers nothing sends it, and its outcome matters only to an override that it would have ended.
-    const bool is_waiting = can_take_orders(actuator.site) && !due_orders_.contains(actuator) &&
-                            (has_peers() || order.is_sent_by_peer() ||
-                             (entry.get_held_orders().ids[0] != 0 && entry.may_take_effect(order)));
+    const bool is_waiting = can_take_orders(actuator.site) && !has_due_command(actuator);
     orphan->second = is_waiting ? orphan->second : now_ms;
-    const bool has_expired = order.is_sent_by_peer() && now_ms >= compute_max_expiry_ms(order);
-    if (!view.is_current(actuator.site) || (!has_expired && now_ms < orphan->second + kOrphanTimeoutMs)) {
+    // An attempt in transit can start one that is no longer sent, until its site has refused it.
+    const bool is_stopped = !order.is_sent_by_peer() || now_ms >= compute_max_expiry_ms(order);
+    if (!view.is_current(actuator.site) || (!is_stopped && now_ms < orphan->second + kOrphanTimeoutMs)) {
       ++orphan;
-    } else if (!has_expired && order.is_sent_by_peer() && order.is_authentic) {
+    } else if (!is_stopped && order.is_authentic) {
       // The peer may still be sending it, so it stays pending until its site has refused it.
       entry.sent_override_ids.insert(id);
       schedule_delivery(actuator);

@@ -102,6 +102,7 @@ struct StoredOrder {
   std::optional<OrderEnd> end;
   bool is_restored = false;         // Its PLC had lost the lockout, and its site latched it again.
   bool has_logged_release = false;  // Unlike `end`, which is the first, this may follow an eviction.
+  bool is_withdrawn = false;        // Only in CurrentOrders; see may_withdrawn_override_start.
   uint32_t successor_id = 0;        // See kSuccessorLink.
 
   bool is_final() const { return state != OrderState::kPending && state != OrderState::kUnknown; }

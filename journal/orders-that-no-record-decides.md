@@ -1,0 +1,16 @@
+# Bugs of orders that stay open
+
+Each was reproduced by the expected failure in its row. In most, two histories leave the same registers and records, and need opposite results.
+
+| bug | test | the other history, or the obstacle |
+| --- | --- | --- |
+| A replaced PLC frees a locked-out actuator (OR1). | `ANewPlcRunsALockedOutPumpUntilItsControllerIsBack` | The new program runs before any controller can write. A program that starts latched would stop every pump at each change of a program. |
+| A copy of an override acts after two later refusals (OR5). | `ACopyOfAnOverrideActsAfterTwoRefusals` | A longer list only moves the limit. Refusing all that were given before the last withdrawal would refuse a valid override, since a peer dates a withdrawal by another clock. Neither was built. |
+| An old disk and a new PLC latch a released lockout again (OR6). | `old_disk_and_new_plc_restore_lockout` | A current disk and a new PLC, with a crew at the asset. To wait for the historian leaves that crew unprotected for minutes. |
+| No lockout is taken while PostgreSQL's only synchronous standby is down (OR9). | `ALockoutWaitsForADeadStandby` | One thread and one connection commit both orders and records, and P2 forbids acknowledging a record without the standby. Local commits with acknowledgements that wait for the standby's position would fix it, as a new commit path. Not built. |
+| A pending order is lost with the store and every gateway's disk (OR10). | `APendingLockoutIsLostWithTheStoreAndEveryGatewaysDisk` | It was never given. |
+| A local latch that is set and cleared unseen, and repeats an earlier PLC's count, has no row (OR12). | `AnUnseenLocalLatchThatRepeatsACountHasNoRow` | A boot repeats the outcomes of the last latch; see [local-latches-of-two-plcs](local-latches-of-two-plcs.md). |
+| A release at a version 1 PLC clears a latch that a crew set under the lockout (OR13). | `AVersion1ReleaseClearsALatchThatWasSetUnderItsLockout` | Nobody set the latch: it is one bit, and already 1. Deleting that path would leave each upgraded site without lockouts and releases until its PLC is reprogrammed. |
+| An override just after a local latch is superseded (OR15). | `AnOverrideJustAfterALocalLatchIsSuperseded` | It was given under the latch, and delayed on the backhaul. |
+| An override of an undriven pump waits while its feedback is invalid. | `AnOverrideOfAnUndrivenPumpWaitsForItsFeedback` | A PLC may time a pump's starts and stops by that feedback. So the pump may have switched a second ago, and P1's minimum run and rest forbid the command. A lockout stops it. |
+| A release waits 7 minutes after a restart beside a dead peer and a dead gateway. | `AReleaseWaitsForADeadGatewayBesideADeadPeer` | That gateway is restarting, and has the only copy of a lockout that the release must end. A shorter wait turns this bug into [the other](lockout-returned-after-its-release.md). |
