@@ -100,6 +100,17 @@ def test_an_unconfirmed_watch_takes_a_lockout_and_passes_on_a_release(pilot: Pil
                                              "--wait-s", TIMEOUT_S / 2, token=token)
 
 
+def test_a_list_of_urls_does_not_wait_at_a_watch_that_is_cut_off(pilot: Pilot) -> None:  # noqa: F811
+    [token] = commission_with_tokens(pilot, "crew")
+    isolated_copy, connected_copy = (copy_deployment(pilot, name) for name in ("isolated", "connected"))
+    address = pilot.read_config("historian")["program"]["address"]
+    replace_text(isolated_copy / "historian.toml", re.escape(address), f"{HOST}:7398")
+    with start_watch(isolated_copy) as isolated_url, start_watch(connected_copy) as connected_url:
+        wait_until(lambda: read_status(isolated_url, token)[0] == 503)
+        assert "acknowledged" in run_command("lockout", f"{isolated_url},{connected_url}", "G_R2",
+                                             "--wait-s", 86_400, token=token)
+
+
 def test_a_watch_that_cannot_save_the_location_follows_keys_and_accounts(pilot: Pilot) -> None:  # noqa: F811
     crew_token, leaver_token = commission_with_tokens(pilot, "crew", "leaver")
     installed_copy = copy_deployment(pilot, "installed")

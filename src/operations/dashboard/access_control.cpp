@@ -81,7 +81,11 @@ AccessControl::AccessControl(AccountStore& store, AccessSettings settings,
 
 HttpResponse AccessControl::handle_request(const HttpRequest& request) {
   if (request.method == "GET" && request.get_path() == kClockPath) {
-    return make_json_response(format_json(describe_clock()));
+    PageJson clock = describe_clock();
+    if (!store_.get_contact().isolation_cause.empty()) {
+      clock["is_isolated"] = true;
+    }
+    return make_json_response(format_json(clock));
   }
   std::shared_ptr<const Accounts> accounts;
   try {

@@ -1,5 +1,6 @@
 #include "operations/dashboard/watch_client.h"
 
+#include <optional>
 #include <span>
 #include <sstream>
 
@@ -38,18 +39,28 @@ struct NoServerError : std::runtime_error {
   using runtime_error::runtime_error;
 };
 
-// The first server that answers, and its clock.
+// The first server that answers, and its clock. One that reaches no historian is the last choice.
 std::pair<const HttpClient&, PageJson> select_server(std::span<const HttpClient> servers,
                                                      const std::string& authorization) {
   std::vector<std::string> errors;
+  std::optional<std::pair<const HttpClient&, PageJson>> isolated;
   for (const HttpClient& server : servers) {
     try {
-      return {server, parse_response(server.send_request(kClockPath, authorization, "", kClockTimeout))};
+      PageJson clock = parse_response(server.send_request(kClockPath, authorization, "", kClockTimeout));
+      if (!clock.contains("is_isolated")) {
+        return {server, std::move(clock)};
+      }
+      if (!isolated) {
+        isolated.emplace(server, std::move(clock));
+      }
     } catch (const InputError&) {
       throw;
     } catch (const std::exception& error) {
       errors.emplace_back(error.what());
     }
+  }
+  if (isolated) {
+    return *isolated;
   }
   throw NoServerError(fmt::format("nothing was sent: {}", fmt::join(errors, "; ")));
 }
