@@ -18,7 +18,7 @@ STOP_DELAY_MS = 10_000
 POSITION_TOLERANCE = 1e-4
 # A historian that is cut off learns of it when its gateways have been silent for this long, and its `watch`
 # calls it stalled after this many real seconds.
-UNREACHABLE_MS, STALL_TIMEOUT_S = 3 * MINUTE_MS, 8
+CUT_OFF_MS, STALL_TIMEOUT_S = 15_000, 8
 # docs/meters.md: an older reading makes an outfall unknown.
 MAX_READING_AGE_MS = 30 * MINUTE_MS
 EXPECTED_REFUSALS = {"anonymous": 401, "viewer": 403}
@@ -117,7 +117,7 @@ def check_shown_lockouts(record: Record, findings: Findings) -> None:
         orders_in_force = page["state"].get("orders_in_force", [])
         findings.check("viewer.own_release", all(release_times_ms.get(order_id) != page["release_ms"]
                                                  for order_id, _ in orders_in_force), page)
-    max_delay_ms = UNREACHABLE_MS + 1000 * STALL_TIMEOUT_S * record.get_speed()
+    max_delay_ms = CUT_OFF_MS + 1000 * STALL_TIMEOUT_S * record.get_speed()
     delays_ms = [0]
     for state in list_live_states(record):
         start_ms = record.find_last_start_ms(f"historian-{state['watch'] + 1}", state["sent_ms"])

@@ -265,13 +265,37 @@ TEST_F(CatchingUpWithTwoGateways, AnOverrideIsRefusedUntilADeadGatewayHasBeenRea
   EXPECT_TRUE(try_order(OrderAction::kOverride, 7200));
 }
 
-// Known bug: the other gateway does not record that every pending lockout has had a copy there since.
-TEST_F(CatchingUpWithTwoGateways, AGatewayThatDiedLongBeforeARestartStillBlocksOverrides) {
+TEST_F(CatchingUpWithTwoGateways, AGatewayThatDiedLongBeforeARestartBlocksNoOverride) {
   network.sites[0].stop();
   network.run_for(7200);
+  for (int boot_count = 0; boot_count < 3; ++boot_count) {
+    network.historian.reset();
+    network.start_historian();
+    const int64_t start_ms = network.now_ms;
+    ASSERT_TRUE(repeat_order(OrderAction::kOverride, 7200));
+    EXPECT_LE(network.now_ms - start_ms, 180'000);
+    network.run_for(900);
+  }
+}
+
+// Known bug: an old store, with a lockout that only this gateway has logged, looks the same.
+TEST_F(CatchingUpWithTwoGateways, AGatewayThatDiesDuringARestartBlocksOverrides) {
   network.historian.reset();
+  network.sites[0].stop();
   network.start_historian();
   EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(repeat_order(OrderAction::kOverride, 7200)), "gateway");
+}
+
+TEST_F(CatchingUpWithTwoGateways, P1AnOldDiskOnWhichAGatewayIsDeadRefusesOverridesAlsoAfterARestart) {
+  network.sites[0].stop();
+  network.run_for(1800);
+  save_historian_disk();
+  network.run_for(1800);
+  replace_historian_disk();
+  EXPECT_THROW(repeat_order(OrderAction::kOverride, 7200), InputError);
+  network.run_for(1800);
+  network.start_historian();
+  EXPECT_THROW(repeat_order(OrderAction::kOverride, 7200), InputError);
 }
 
 TEST_F(CatchingUp, P1AnOverrideWaitsForAGatewayThatStillUploadsAPendingLockout) {

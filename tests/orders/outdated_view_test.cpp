@@ -20,6 +20,25 @@ TEST_F(OutdatedView, ARefusalIsFinalAfterAHistorianThatCouldNotJudgeTheOrder) {
   EXPECT_FALSE(client.exchange.may_be_stored());
 }
 
+TEST_F(OutdatedView, P1ALockoutIsUnverifiedWhileAHistorianWithPeersIsCutOff) {
+  network.peer_indices = {1};
+  network.start_historian();
+  lock_out("crew");
+  network.run_for(1800);
+  const auto is_unverified = [&] {
+    network.historian->commit(network.get_historian_ms());
+    return read_orders().at(0).may_lack_release;
+  };
+  ASSERT_THAT(list_held_ids(), ElementsAre(read_orders().at(0).id));
+  EXPECT_FALSE(is_unverified());
+  network.sites[0].stop();
+  network.run_for(25);
+  EXPECT_TRUE(is_unverified());
+  network.sites[0].boot();
+  network.run_for(600);
+  EXPECT_FALSE(is_unverified());
+}
+
 TEST_F(OutdatedView, AnOverrideThatIsNoLongerSentDoesNotEndTheRunningOne) {
   const uint32_t running_id = submit_order(kOverride, 86'400);
   network.run_for(600);

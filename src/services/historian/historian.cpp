@@ -18,6 +18,7 @@
 #include "services/historian/ingest/gateway_links.h"
 #include "services/historian/ingest/moved_actuators.h"
 #include "services/historian/orders/author_name.h"
+#include "services/historian/orders/dead_gateways.h"
 #include "services/historian/orders/operator_session.h"
 #include "services/historian/orders/order_admission.h"
 #include "services/historian/replication/key_ranges.h"
@@ -95,6 +96,7 @@ class Historian::Implementation {
     received_items.clear();
     has_urgent_items = false;
     had_contact_at_commit = contact.has_contact(now_ms);
+    archive.get_orders().set_cut_off(contact.is_cut_off(now_ms));
     collector.take_batch(stored_statuses_);
     archive.get_replicated_keys().advance_keys(
         std::bind_front(&Replicator::get_replicated_commit, &replicator));
@@ -181,8 +183,19 @@ class Historian::Implementation {
         now_ms, [&](SiteIndex site) { return archive.get_log(site).get_last_key(); },
         make_order_view(now_ms));
     has_open_orders = archive.get_orders().has_orders_to_send();
+    has_held_lockouts = archive.get_orders().has_held_lockouts();
     has_downlink_work =
         has_open_orders || archive.get_receipts().has_work(now_ms) || archive.get_catch_up().is_catching_up();
+  }
+
+  // With peers, the store does not have every order by having taken it.
+  void update_dead_gateways() {
+    Archive& archive = await_archive();
+    dead_gateways_.update_gateways([&](SiteIndex gateway) {
+      return !has_peers() && !archive.get_statuses().is_reachable(gateway) &&
+             (!archive.get_catch_up().lacks_gateway_copies(gateway) ||
+              (dead_gateways_.contains(gateway) && !archive.get_orders().has_lost_commits()));
+    });
   }
 
   // Throws if the writer has failed.
@@ -193,6 +206,7 @@ class Historian::Implementation {
         archive.get_receipts().request_records(now_ms, site, archive.get_log(site).get_last_key(), key);
       }
     }
+    update_dead_gateways();
     update_downlink_work(now_ms);
     peers.finish_commit(now_ms);
     const std::vector ranges = archive.take_stored_ranges();
@@ -290,6 +304,20 @@ class Historian::Implementation {
     return std::nullopt;
   }
 
+  // As find_unread_gateway, for a pending lockout. Any site that reports exposes a store that is old.
+  std::optional<std::string> find_gateway_with_unknown_lockouts() {
+    const CatchUp& catch_up = await_archive().get_catch_up();
+    bool has_read_gateway = false;
+    bool lacks_orders = false;
+    for (size_t site = 0; site < catalogue.size(); ++site) {
+      const bool is_unread = catch_up.lacks_gateway_copies(site);
+      has_read_gateway |= catalogue[site].is_gateway && !catalogue[site].is_retired && !is_unread;
+      lacks_orders |= is_unread && !dead_gateways_.contains(site);
+    }
+    return has_read_gateway && !lacks_orders ? std::nullopt
+                                             : find_unread_gateway(count_required_copies(catalogue));
+  }
+
   // An override needs the orders in force at its own site, and the pending lockouts in the gateways' logs.
   bool can_judge_override(int64_t now_ms, ActuatorId actuator) {
     Archive& archive = await_archive();
@@ -305,7 +333,7 @@ class Historian::Implementation {
       return has_site_orders(now_ms, actuator.site);
     }
     return !catch_up.awaits_site(now_ms, actuator.site, CatchUpStage::kOrdersKnown) &&
-           !(catch_up.awaits_gateways(now_ms) && find_unread_gateway(count_required_copies(catalogue)));
+           !(catch_up.awaits_gateways(now_ms) && find_gateway_with_unknown_lockouts());
   }
 
   // A site may take hours to send its ring again. A release of what its PLC holds need not wait for that.
@@ -338,7 +366,7 @@ class Historian::Implementation {
     // A silent peer may have the logs for whose lack check_gateway_logs refuses.
     return is_current && confirm_view(now_ms) &&
            !(request.action == OrderAction::kOverride && peers.has_silent_peer() &&
-             find_unread_gateway(count_required_copies(catalogue)));
+             find_gateway_with_unknown_lockouts());
   }
 
   // For a request that cannot be judged.
@@ -357,7 +385,7 @@ class Historian::Implementation {
     if (!await_archive().get_orders().get_entry(actuator).list_lockouts().empty()) {
       return;  // A known lockout gives the better refusal.
     }
-    if (const std::optional<std::string> gateway = find_unread_gateway(count_required_copies(catalogue))) {
+    if (const std::optional<std::string> gateway = find_gateway_with_unknown_lockouts()) {
       throw InputError(fmt::format(
           "{}: the historian has not read the log of gateway '{}' since its start, and that log may hold a "
           "pending lockout. Repair or revoke the gateway, or operate the actuator at the site",
@@ -422,13 +450,11 @@ class Historian::Implementation {
           "the override is no longer sent. It may have acted: the records of "
           "site {} do not rule that out",
           catalogue[request.site].name);
-    } else if (const std::optional<std::string> gateway =
-                   find_unread_gateway(count_required_copies(catalogue));
+    } else if (const std::optional<std::string> gateway = find_gateway_with_unknown_lockouts();
                gateway && is_release(order->action) && answer.warning.empty()) {
       answer.warning = fmt::format(
           "the historian has not read the log of gateway '{}' since its start. A pending lockout that only "
-          "that "
-          "log holds is not released, and latches when the gateway returns",
+          "that log holds may not be released, and then latches when the gateway returns",
           *gateway);
     }
     return answer;
@@ -484,6 +510,7 @@ class Historian::Implementation {
   std::vector<ReceivedItem> received_items;
   bool has_downlink_work = false;  // As of the last finished commit or order, so that a tick need not wait.
   bool has_open_orders = false;    // Likewise.
+  bool has_held_lockouts = false;  // Likewise.
   bool has_urgent_items = false;   // In `received_items`.
   bool had_contact_at_commit = false;
   int64_t backlog_end_ms = 0;
@@ -492,6 +519,7 @@ class Historian::Implementation {
 
  private:
   Archive archive_;
+  DeadGateways dead_gateways_{archive_.get_database(), catalogue};
   AnnouncedEpochs announced_epochs_{archive_.get_database()};
   std::map<SiteIndex, std::pair<int64_t, int64_t>> epoch_requests_;  // The boot that asks, and since when.
   std::vector<ReceivedItem> stored_items_;
@@ -579,6 +607,9 @@ void Historian::handle_tick(int64_t now_ms) {
   state.collector.handle_tick(now_ms);
   state.advance_replicas(now_ms);
   state.peers.handle_tick(now_ms);
+  if (state.has_held_lockouts) {
+    state.contact.renew_contact(now_ms);  // A peer may release them.
+  }
   if (!state.has_downlink_work) {
     return;
   }

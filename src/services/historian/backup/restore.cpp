@@ -137,6 +137,7 @@ void merge_history(ReplacedStores& sources, const fs::path& path, const StoreSca
     warnings.push_back(describe_omitted_rows(table));
   }
   mark_store_restored(target);
+  target.execute("DELETE FROM dead_gateways");  // They may have returned and logged orders since the backup.
   transaction.commit();
 }
 

@@ -49,6 +49,12 @@ class GatewayContact {
     return options_.peer_indices.empty() || (now_ms <= confirmed_ms_ + kValidityMs && !is_dropped_);
   }
 
+  // Whether three sample periods have passed without contact. It needs renew_contact in each.
+  bool is_cut_off(int64_t now_ms) const {
+    return !options_.peer_indices.empty() &&
+           (now_ms > confirmed_ms_ + kValidityMs + kSamplePeriod.count() || is_dropped_);
+  }
+
   // Since when no interruption of the contact has lasted long enough for an order and its release.
   int64_t get_contact_start_ms(int64_t now_ms) const {
     if (options_.peer_indices.empty()) {

@@ -170,6 +170,7 @@ void OrderQueue::retire_outdated_copies(int64_t now_ms, RecordStore& store,
 // Every boot may be on an old disk, of which a missing gateway may be the only witness.
 void OrderQueue::mark_unverified_lockouts(bool lacks_gateway) {
   lacks_gateway_ = lacks_gateway;
+  has_held_lockouts_ = false;
   if (!lacks_gateway) {
     name_release_ids_.clear();
   }
@@ -180,7 +181,8 @@ void OrderQueue::mark_unverified_lockouts(bool lacks_gateway) {
         continue;
       }
       StoredOrder& lockout = found->second;
-      const bool may_lack_release = lacks_gateway && !is_new(actuator, id);
+      has_held_lockouts_ = true;
+      const bool may_lack_release = is_cut_off_ || (lacks_gateway && !is_new(actuator, id));
       if (std::exchange(lockout.may_lack_release, may_lack_release) != may_lack_release) {
         save_order(lockout);
       }

@@ -26,6 +26,7 @@ constexpr auto kTableKinds = std::to_array<TableEntry>({
     {"heartbeat", kLocal},
     {"lacking_sites", kLocal},
     {"sites_with_open_gaps", kLocal},
+    {"dead_gateways", kLocal},
     {"peer_restores", kLocal},
     {"earliest_horizons", kLocal},
     {"store_state", kLocal},

@@ -11,6 +11,7 @@ ALTER TABLE heartbeat ADD COLUMN level_horizon_ms BIGINT NOT NULL DEFAULT 0;
 ALTER TABLE heartbeat ADD COLUMN uncopied_peer_bits INTEGER NOT NULL DEFAULT 0;
 CREATE TABLE earliest_horizons(restore_id BIGINT NOT NULL, horizon_ms BIGINT NOT NULL);
 CREATE TABLE peer_restores(historian_index INTEGER PRIMARY KEY, restore_id BIGINT NOT NULL);
+CREATE TABLE dead_gateways(site_id INTEGER PRIMARY KEY);
 CREATE TABLE sites_with_open_gaps(site_id INTEGER PRIMARY KEY);
 CREATE TABLE frozen_volumes(site_id BIGINT, epoch BIGINT, sequence BIGINT, stored_ml BIGINT NOT NULL,
                             checksum INTEGER, PRIMARY KEY(site_id, epoch, sequence));
