@@ -52,6 +52,18 @@ TEST_F(KnownPlcOrderBugs, ACopyOfAnOverrideActsAfterTwoRefusals) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(read_held_orders().contains(1)), "contains");
 }
 
+TEST_F(KnownPlcOrderBugs, AFirstOverrideIsRefusedByANewDiskAtAnUnusedPlc) {
+  plc->pumps[0].ignores_commands = true;
+  start_site();
+  run_for(300s);
+  medium.erase();
+  start_site();
+  plc->pumps[0].ignores_commands = false;
+  send_order(make_override(1, 900'000), 120s);
+  run_for(120s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(read_held_orders().contains(1)), "contains");
+}
+
 TEST_F(KnownPlcOrderBugs, AnOverrideOfAnUndrivenPumpWaitsForItsFeedback) {
   plc->pumps[0].position_reading = NAN;
   start_site();
