@@ -13,6 +13,7 @@
 #include "operations/deployment/store_check.h"
 #include "operations/deployment/store_selector.h"
 #include "operations/deployment/upload_routes.h"
+#include "platform/support/file.h"
 #include "platform/support/input_error.h"
 #include "services/historian/ingest/moved_actuators.h"
 #include "services/historian/store/catalogue_table.h"
@@ -63,7 +64,9 @@ class ScenarioChange {
     update_delivered_files();
     save_network(editor_.deployment.get_network_path(), city_);
     save_scenario_files(editor_.deployment, city_);
-    save_storage_plan(editor_.deployment.get_directory(), storage_plan_);
+    const std::string storage_text = format_storage_plan(storage_plan_);
+    replace_file_durably(editor_.deployment.get_directory() / kStorageFileName,
+                         std::as_bytes(std::span(storage_text)));
     editor_.deployment.save_record();
     add_historians();
 

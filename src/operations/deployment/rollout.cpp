@@ -8,6 +8,7 @@
 #include <map>
 #include <set>
 
+#include "platform/support/file.h"
 #include "platform/support/input_error.h"
 
 namespace stormmesh {
@@ -51,6 +52,7 @@ std::string describe_outdated_file(const RolloutTask& task, const ProgramStatus&
 void save_confirmed_text(RolloutTask& task) {
   write_private_file(get_pending_path(task.path), task.text);
   rename(get_pending_path(task.path), task.path);
+  sync_parent_directory(task.path);
   task.is_confirmed = true;
 }
 

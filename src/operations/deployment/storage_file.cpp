@@ -24,11 +24,14 @@ constexpr size_t kMaxStorageBytes = size_t{1} << 28;
 
 }  // namespace
 
-void save_storage_plan(const std::filesystem::path& directory, const StoragePlan& plan) {
+std::string format_storage_plan(const StoragePlan& plan) {
   json document = plan;
   document["format_version"] = kStorageFormatVersion;
-  write_text_file(directory / kStorageFileName,
-                  document.dump(-1, ' ', false, json::error_handler_t::replace) + "\n");
+  return document.dump(-1, ' ', false, json::error_handler_t::replace) + "\n";
+}
+
+void save_storage_plan(const std::filesystem::path& directory, const StoragePlan& plan) {
+  write_text_file(directory / kStorageFileName, format_storage_plan(plan));
 }
 
 nlohmann::ordered_json describe_storage_file(const std::filesystem::path& directory) {

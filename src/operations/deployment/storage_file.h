@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <nlohmann/json.hpp>
+#include <string>
 
 #include "model/commissioning/storage_classes.h"
 
@@ -11,6 +12,8 @@ namespace stormmesh {
 
 inline constexpr const char* kStorageFileName = "storage.json";
 
+std::string format_storage_plan(const StoragePlan& plan);
+// Does not sync the file.
 void save_storage_plan(const std::filesystem::path& directory, const StoragePlan& plan);
 
 // `StorageFile` in web/src/data.ts. A file that cannot be read must not cost the rest of a page, so this

@@ -54,7 +54,9 @@ std::vector<std::string> describe_changes(std::span<const ConfigEntry> before,
 }
 
 void write_private_file(const std::filesystem::path& path, std::string_view text) {
-  create_directories(absolute(path).parent_path());
+  if (const std::filesystem::path directory = absolute(path).parent_path(); create_directories(directory)) {
+    sync_parent_directory(directory);
+  }
   replace_file_durably(path, std::as_bytes(std::span(text)), 0600);
 }
 
