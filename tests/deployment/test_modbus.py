@@ -2,11 +2,13 @@
 
 import contextlib
 import itertools
+import math
 import os
 import re
 import select
 import struct
 import subprocess
+import termios
 import threading
 import time
 import tty
@@ -216,8 +218,11 @@ def test_rtu_sends_no_request_into_a_frame_that_is_still_on_the_line(pilot, serv
     write_times_s = [0.0, 0.0]
     with ThreadPoolExecutor(1) as executor:
         check = executor.submit(check_site, pilot, expected_status=1)
-        end_s = time.monotonic() + 1.5
+        end_s = math.inf
         while not select.select([server_end], [], [], 0.002)[0] and not check.done():
+            # The frame ends 1.5 s after the program has configured the port, however late it starts.
+            if termios.B1200 in termios.tcgetattr(server_end)[4:6]:
+                end_s = min(end_s, time.monotonic() + 1.5)
             if time.monotonic() < end_s:
                 write_times_s.append(time.monotonic())
                 os.write(server_end, b"\0")

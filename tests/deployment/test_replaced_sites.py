@@ -2,11 +2,13 @@
 
 import contextlib
 import json
+import re
 import sqlite3
 
 import pytest
 
 from conftest import TIMEOUT_S, replace_text, run_program, wait_until
+from plc_program import SET
 from plcs import compute_test_stamp
 
 
@@ -158,10 +160,17 @@ def test_a_site_with_an_old_image_does_not_drive_with_a_withdrawn_limit(running_
     new_site = pilot.read_running_config("N3")["site"]
     pilot.kill_program("N3")
     pilot.get_machine_path("N3").write_text(old_text)
+    gate, commands = pilot.plcs["N3"].gates[0], []
+    apply_command = gate.apply_command
+    gate.apply_command = lambda command, time_ms: commands.append(command) or apply_command(command, time_ms)
     pilot.start_program("N3")
     pilot.wait_for_log("N3", "is withdrawn; run `stormmesh apply`, so the site runs in shadow mode")
+    [epoch, *_] = wait_until(
+        lambda: re.findall(r"booted into epoch (\d+)", pilot.read_log("N3")[pilot.log_offsets["N3"]:]))
+    pilot.plcs["N3"].wait_for_reads(100)
     if new_site["mode"] == "mesh":
         pilot.send_order("lockout", "G_N3")
+    assert not [command for command in commands if command.kind == SET and command.key_epoch >= int(epoch)]
 
     # It exits 1 while a site is in shadow mode against its file.
     pilot.apply_scenario()

@@ -2,7 +2,6 @@
 import os
 import signal
 import subprocess
-import time
 
 import pytest
 from conftest import PROGRAM, read_rows, read_summary, run_program
@@ -12,16 +11,13 @@ OPTIONS = ["--duration-h", "480", "--threads", "1", "--series-step-s", "900"]
 
 def kill_after_checkpoint(scenario, directory, *options):
     """Kills a run that has written evidence beyond a checkpoint."""
-    ledger_sizes = set()
-    with subprocess.Popen([PROGRAM, "run", scenario, "--out", directory, *OPTIONS, *options]) as process:
-        while len(ledger_sizes) < 3:
-            assert process.poll() is None
-            process.send_signal(signal.SIGCONT)
-            time.sleep(0.001)
-            process.send_signal(signal.SIGSTOP)
-            if (directory / "state" / "checkpoint").exists():
-                ledger_sizes.add((directory / "evidence" / "ledger.bin").stat().st_size)
-        process.kill()
+    ledger_path = directory / "evidence" / "ledger.bin"
+    # Its first write is the header, and its second precedes the first checkpoint.
+    result = subprocess.run(["strace", "-f", "-o", "/dev/null", "-P", ledger_path, "-e", "trace=write",
+                             "-e", "inject=write:signal=KILL:when=5",
+                             PROGRAM, "run", scenario, "--out", directory, *OPTIONS, *options])
+    assert result.returncode == -signal.SIGKILL
+    assert (directory / "state" / "checkpoint").exists()
 
 
 @pytest.mark.parametrize("policy", ["passive", "equal-filling", "mesh"])
