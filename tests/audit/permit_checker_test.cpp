@@ -1,6 +1,7 @@
 #include "simulation/audit/permit_checker.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "audit/test_evidence.h"
 #include "simulation/audit/refill_checker.h"
@@ -104,6 +105,15 @@ TEST_F(PermitCheckerTest, RainThatReachesASiteEndsItsRest) {
   EXPECT_TRUE(allows_rest(11.1));
   set_fault(kOutage, kJunction, 10);
   EXPECT_TRUE(allows_rest(10.5));
+}
+
+// The evidence has no frames, so the audit of a cluster or of a poor radio assumes that each was lost.
+TEST_F(PermitCheckerTest, KnownBugALateHandoverOrWakeIsFoundInEveryKindOfRun) {
+  EXPECT_FALSE(allows_driving(10.5) || allows_rest(10.5));
+  manifest.has_real_disks = true;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(allows_driving(10.5) || allows_rest(10.5)), "");
+  manifest.has_real_disks = manifest.permits.is_reliable = false;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(allows_driving(10.5) || allows_rest(10.5)), "");
 }
 
 TEST_F(PermitCheckerTest, LastingLightRainEndsARest) {

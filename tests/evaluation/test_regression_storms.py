@@ -186,10 +186,10 @@ def test_a_tank_that_fills_through_its_gate_adds_no_river_spill(tmp_path: Path, 
 
 
 # Harm depends on the phase of a pump's cycle, and so comes and goes with the timing of the radio.
-@pytest.mark.parametrize("control", [DEFAULTS, NO_PERMITS])
+@pytest.mark.parametrize("control", [DEFAULTS, NO_PERMITS, NO_PERMITS | {"rest_delay_s": 0}])
 @pytest.mark.parametrize("seed", [8301, 8334])
 def test_a_regulator_that_pump_runs_fill_adds_no_river_spill(tmp_path: Path, seed: int,
-                                                             control: dict[str, bool]) -> None:
+                                                             control: dict[str, int]) -> None:
     assert [find_failed_checks(tmp_path, f"standard/30/{seed}/small", control=control, seed_offset=offset)
             for offset in range(4)] == [{}] * 4
 
@@ -225,10 +225,18 @@ def test_known_harm_of_long_loss_bursts(tmp_path: Path) -> None:
                        for offset in range(7)], {"storage": 8000, "dry-overflow": 200})
 
 
-@pytest.mark.parametrize("control", [DEFAULTS, NO_PERMITS])
-def test_a_step_neither_floods_nor_trips_a_float(tmp_path: Path, control: dict[str, bool]) -> None:
+@pytest.mark.parametrize("control, run_count", [(DEFAULTS, 8), (NO_PERMITS, 32)])
+def test_a_step_neither_floods_nor_trips_a_float(tmp_path: Path, control: dict[str, bool],
+                                                 run_count: int) -> None:
     assert [find_failed_checks(tmp_path, "old-town/60/940016/extreme", rain_mm_per_h=SUDDEN_STORM_MM_PER_H,
-                               control=control, seed_offset=offset) for offset in range(8)] == [{}] * 8
+                               control=control, seed_offset=offset)
+            for offset in range(run_count)] == [{}] * run_count
+
+
+def test_a_storm_after_the_long_hydraulic_steps_of_dry_weather_does_no_harm(tmp_path: Path) -> None:
+    """Only a network of 500 links or more takes those steps, from its third dry hour."""
+    assert find_failed_checks(tmp_path, "flat/500/1/heavy", rain_mm_per_h=[0] * 48 + [8] * 18 + [0],
+                              control=DEFAULTS) == {}
 
 
 def test_a_radio_failure_near_the_peak_adds_no_river_spill(tmp_path: Path) -> None:

@@ -30,8 +30,10 @@ FAULT_TABLES = "".join(
         ("sensor_stuck", 7200, 600, 'sites = ["N7", "N14"]'),
     ])
 ORDERS_HEADER = "author,action,asset,setting,duration_s,answer\n"
-# Real processes keep these only on a machine that keeps up with the clock.
-LIVENESS_RULES = {"P1.high_level", "P1.stuck_sensor", "recovery.control", "recovery.mode"}
+# At speed 300, a stall of 0.2 real seconds breaks these. The scenario's own pause always misses deadlines.
+SHORT_DEADLINE_RULES = {"P1.high_level", "P1.stuck_sensor"}
+# Only a stall through the last tenth of the run breaks these.
+RECOVERY_RULES = {"recovery.control", "recovery.mode"}
 
 
 def run_program(*arguments):
@@ -74,8 +76,10 @@ def test_sites_left_to_the_model_keep_every_promise(tmp_path):
 def test_real_processes_keep_every_promise(scenario_path, tmp_path):
     run_program("cluster", scenario_path, "--trace", "--duration-h", 2.5, "--speed", 300, "--out", tmp_path)
     findings = check_run(scenario_path, [tmp_path])
-    has_kept_up = json.loads((tmp_path / "summary.json").read_text())["run"]["missed_deadline_count"] == 0
-    exempt_rules = set() if has_kept_up else LIVENESS_RULES
+    run = json.loads((tmp_path / "summary.json").read_text())["run"]
+    sample_count = len(Scenario(scenario_path).sites) * run["simulated_s"] / 5
+    is_overloaded = run["missed_deadline_count"] > 0.03 * sample_count
+    exempt_rules = SHORT_DEADLINE_RULES | (RECOVERY_RULES if is_overloaded else set())
     assert findings.violation_counts.keys() <= exempt_rules, findings.format_report()
     assert findings.checked_counts["P2.command_logged"] > 0 and findings.checked_counts["P4.4.release"] > 0
 

@@ -95,6 +95,9 @@ def test_the_saving_follows_what_happened(pilot, name):  # noqa: F811
     assert operated_ml == pytest.approx(true_ml, rel=0.01)
     assert passive_ml - operated_ml == pytest.approx(true_passive_ml - true_ml, abs=0.005 * true_passive_ml)
     assert ("interruption" in list_qualifications(replay)) == ("[[fault]]" in CASES[name])
+    if name == "no_fault":
+        assert true_ml < 0.9 * true_passive_ml
+        assert 0 < replay["cases"]["mesh"]["river_spill_ml"] < 0.9 * passive_ml
 
 
 def test_the_tips_of_a_coarse_gauge_revoke_no_simulated_permit(pilot):  # noqa: F811

@@ -48,6 +48,20 @@ def assert_matches_passive_run(study, scenario, tmp_path, tolerance):
     return summary
 
 
+# Each segment boots its controllers, also at a joined cut.
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="README.md, Known issues")
+def test_without_noise_or_loss_a_study_is_within_one_percent_of_an_unbroken_run(tmp_path: Path) -> None:
+    tables = "[radio]\nloss = [0, 0]\nhop_delay_s = [4, 4]\n[sensors]\nnoise_m = 0\n"
+    scenario = write_scenario(tmp_path, tables=tables)
+    for seed in range(1, 7):
+        study = run_study(scenario, tmp_path / f"study-{seed}", "--seed", seed)
+        run = run_unbroken(scenario, tmp_path / f"mesh-{seed}", "mesh", seed)
+        ratio = study["policies"]["mesh"]["water"]["river_spill_ml"] / run["water"]["river_spill_ml"]
+        assert ratio == pytest.approx(1, abs=0.06)
+        if ratio != pytest.approx(1, abs=0.01):
+            pytest.fail(f"with seed {seed}, the study spills {ratio:.3f} times as much")
+
+
 def test_years_counts_and_storms_are_those_of_unbroken_runs(tmp_path):
     scenario = write_scenario(tmp_path)
     study = run_parallel_study(scenario, tmp_path / "out")
