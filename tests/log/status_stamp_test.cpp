@@ -1,12 +1,15 @@
 // A status has its true age whatever its site's clock says, and never seems newer than it is.
 #include "core/protocol/status_stamp.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <set>
 
 #include "core/protocol/status_frame.h"
 #include "log/test_network.h"
+#include "services/historian/ingest/status_collector.h"
 #include "services/historian/store/clock_step_table.h"
 #include "services/historian/store/level_table.h"
 
@@ -184,6 +187,84 @@ TEST_F(StatusStampTest, ALeadIsAtMostThatOfTheStamp) {
   transaction.commit();
   EXPECT_THAT(read_clock_steps(database),
               testing::Contains(testing::FieldsAre(0, 9, kHistorianClock, 3'600'000)));
+}
+
+TEST_F(StatusStampTest, P3AStampFromADelayedPollRaisesNoLead) {
+  network_.historian.reset();
+  Database database(network_.get_database_path(), StoreAccess::kReadWrite);
+  Transaction transaction(database);
+  ClockStepTable table(1);
+  table.add_lead(0, 0, 9, 600'000, 600'000);
+  table.add_lead(900'000, 0, 9, 600'000, 650'000);
+  table.write_changed_steps(database);
+  transaction.commit();
+  EXPECT_THAT(read_clock_steps(database),
+              testing::Contains(testing::FieldsAre(0, 9, kHistorianClock, 600'000)));
+}
+
+TEST(StatusStamp, AGatewayThatAnswersAgainGetsTheTime) {
+  const Catalogue catalogue{{.name = "gateway", .is_gateway = true}};
+  std::vector<uint8_t> message;
+  const HistorianOptions options{.keys = derive_historian_keys({}, 1),
+                                 .send_to_gateway = [&](SiteIndex, std::span<const uint8_t> bytes) {
+                                   message = {bytes.begin(), bytes.end()};
+                                 }};
+  StatusCollector collector(catalogue, options);
+  for (int64_t now_ms = 0; now_ms < 400'000; now_ms += 1000) {
+    collector.handle_tick(now_ms);
+  }
+  collector.handle_report(400'000, 0,
+                          std::bit_cast<std::array<uint8_t, sizeof(ReportHeader)>>(ReportHeader{}));
+  EXPECT_EQ(WireReader(std::span(message).last(sizeof(ClockPoll))).read<ClockPoll>().stamp,
+            convert_to_stamp(400'000));
+}
+
+// The historian's machine boots for the correction, so only the sites' clocks show the step.
+class RebootedHistorianTest : public StatusStampTest {
+ protected:
+  void reboot_historian(int64_t offset_ms) {
+    network_.historian.reset();
+    network_.historian_offset_ms = offset_ms;
+    network_.historian_clock_id += 1;
+    network_.start_historian();
+  }
+
+  // Ends the second boot of site 5, corrects the historian, and returns that boot's lead.
+  int64_t correct_historian() {
+    run_for(3600);
+    network_.sites[5].stop();
+    run_for(1800);
+    EXPECT_LT(read_lead_ms(5, 2), -3'500'000);
+    reboot_historian(0);
+    network_.sites[5].boot();
+    run_for(3600);
+    return read_lead_ms(5, 2);
+  }
+
+  int64_t read_lead_ms(SiteIndex site, uint32_t epoch) const {
+    Database database(network_.get_database_path(), StoreAccess::kReadOnly);
+    return query_integer(
+        database,
+        fmt::format("SELECT step_ms FROM clock_steps WHERE site_id = {} AND epoch = {}", site, epoch));
+  }
+};
+
+TEST_F(RebootedHistorianTest, P3ARunningBootClearsTheFalseLeadOfAnEndedBoot) {
+  run_for(3600);
+  reboot_historian(3'600'000);
+  reboot_with_lag(3, 0);
+  reboot_with_lag(4, 900'000);
+  reboot_with_lag(5, 0);
+  EXPECT_EQ(correct_historian(), 0);
+  EXPECT_LT(read_lead_ms(4, 2), -500'000);
+}
+
+TEST_F(RebootedHistorianTest, KnownBugALeadStaysIfNoBootThatWasMeasuredWithItStillRuns) {
+  run_for(3600);
+  reboot_historian(3'600'000);
+  reboot_with_lag(5, 0);
+  const int64_t lead_ms = correct_historian();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lead_ms, 0), "lead_ms");
 }
 
 TEST_F(StatusStampTest, ALevelHasItsTrueDateUnderAWrongClock) {

@@ -227,6 +227,8 @@ void StatusCollector::report_liveness(ReportMonitor& monitor) {
     batch_.entries.push_back({context_.now_ms, {kNoSite, context_.now_ms, *report}});
     if (needs_fast_mode(batch_.entries.back().entry)) {
       fast_until_ms_ = context_.now_ms + kFastHoldMs;
+      // The gateway may have taken the time from a poll that waited through its outage.
+      send_poll(monitor.get_site(), std::nullopt);
     }
   }
 }

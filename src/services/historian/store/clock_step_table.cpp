@@ -48,6 +48,23 @@ std::optional<int64_t> read_step_ms(Database& database, SiteIndex site, uint32_t
   return step_ms;
 }
 
+// For each site's last boot before `get_end_epoch(site)` whose lead is the historian's `step_ms`.
+void clear_leads_equal_to_step(Database& database, int64_t step_ms, const auto& get_end_epoch) {
+  std::map<SiteIndex, ClockStep> last_steps;
+  for (Statement query(database, "SELECT site_id, epoch, step_ms FROM clock_steps ORDER BY 1, 2");
+       query.step();) {
+    if (const ClockStep step{query.get<SiteIndex>(0), query.get<uint32_t>(1), kHistorianClock, query.get(2)};
+        step.epoch < get_end_epoch(step.site)) {
+      last_steps[step.site] = step;
+    }
+  }
+  for (const auto& [site, step] : last_steps) {
+    if (std::abs(step.step_ms - step_ms) < kMinClockStepMs) {
+      clear_false_leads(database, site, step.epoch, step.step_ms);
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<ClockStep> read_clock_steps(Database& database) {
@@ -65,39 +82,33 @@ void clear_leads_of_historian_step(Database& database, int64_t step_ms) {
   if (std::abs(step_ms) < kMinClockStepMs) {
     return;
   }
-  std::vector<ClockStep> false_leads;
-  Statement query(database,
-                  "SELECT site_id, epoch, step_ms FROM clock_steps AS steps "
-                  "WHERE epoch = (SELECT max(epoch) FROM clock_steps WHERE site_id = steps.site_id)");
-  while (query.step()) {
-    if (std::abs(query.get(2) - step_ms) < kMinClockStepMs) {
-      false_leads.push_back({query.get<SiteIndex>(0), query.get<uint32_t>(1), kHistorianClock, query.get(2)});
-    }
-  }
-  if (false_leads.empty()) {
-    return;
-  }
   Transaction transaction(database);
-  for (const ClockStep& lead : false_leads) {
-    clear_false_leads(database, lead.site, lead.epoch, lead.step_ms);
-  }
+  clear_leads_equal_to_step(database, step_ms, [](SiteIndex /*site*/) { return UINT32_MAX; });
   transaction.commit();
 }
 
 void ClockStepTable::add_lead(int64_t now_ms, SiteIndex site, uint32_t epoch, int64_t lead_ms,
                               int64_t stamp_lead_ms) {
   BootClock& clock = sites_[site];
+  if (epoch < clock.epoch) {
+    return;
+  }
+  const bool is_new_boot = epoch > clock.epoch;
+  if (is_new_boot) {
+    clock = {.epoch = epoch, .start_ms = now_ms, .max_lead_ms = stamp_lead_ms};
+  }
+  clock.max_lead_ms = std::min(clock.max_lead_ms, stamp_lead_ms);
   // A lead is too low by the status's time in transit, and a pause between the historian's reading of its
-  // clock and of a status looks like one. The stamp has neither error.
+  // clock and of a status looks like one. A stamp has neither error, but gives only an upper bound.
   if (lead_ms >= kMinClockStepMs) {
-    lead_ms = std::min(stamp_lead_ms - stamp_lead_ms % kSamplePeriod.count(), lead_ms + kMaxTransitMs);
+    lead_ms =
+        std::min(clock.max_lead_ms - clock.max_lead_ms % kSamplePeriod.count(), lead_ms + kMaxTransitMs);
   }
   lead_ms = std::abs(lead_ms) >= kMinClockStepMs ? lead_ms : 0;
   const bool is_agreeing = lead_ms == 0 && std::abs(stamp_lead_ms) < kMinClockStepMs;
-  if (epoch > clock.epoch) {
-    clock = {.epoch = epoch, .start_ms = now_ms};
-  } else if (epoch < clock.epoch || clock.has_agreed ||
-             (!is_agreeing && (lead_ms == clock.lead_ms || now_ms - clock.start_ms > kMeasurementMs))) {
+  clock.is_settled = now_ms - clock.start_ms > kMeasurementMs;
+  if (!is_new_boot &&
+      (clock.has_agreed || (!is_agreeing && (lead_ms == clock.lead_ms || clock.is_settled)))) {
     return;
   }
   clock.lead_ms = lead_ms;
@@ -112,8 +123,17 @@ void ClockStepTable::write_changed_steps(Database& database) {
     if (!stored_ms || clock.has_own_row) {
       write_lead(database, site, epoch, clock.lead_ms);
       sites_[site].has_own_row |= sites_[site].epoch == epoch;
+      first_own_epochs_.try_emplace(site, epoch);
     } else if (clock.has_agreed && *stored_ms != 0) {
       clear_false_leads(database, site, epoch, *stored_ms);
+      // Drift changes no lead by this much across a restart. So the historian's clock has been set by it,
+      // which also holds for the boots that have ended.
+      if (!clock.is_settled && std::abs(*stored_ms) >= 2 * kMinClockStepMs) {
+        clear_leads_equal_to_step(database, *stored_ms, [&](SiteIndex other_site) {
+          const auto entry = first_own_epochs_.find(other_site);
+          return entry != first_own_epochs_.end() ? entry->second : UINT32_MAX;
+        });
+      }
     }
   }
 }

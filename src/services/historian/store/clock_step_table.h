@@ -44,12 +44,15 @@ class ClockStepTable {
     uint32_t epoch = 0;
     int64_t start_ms = 0;  // Of the first status of `epoch`.
     int64_t lead_ms = 0;
+    int64_t max_lead_ms = 0;   // The least upper bound that a stamp has given.
+    bool is_settled = false;   // Later statuses no longer refine `lead_ms`.
     bool has_agreed = false;   // A status has shown that the two clocks agree.
     bool has_own_row = false;  // This object has inserted the row, and so may refine it.
   };
 
   std::vector<BootClock> sites_;
   std::map<std::pair<SiteIndex, uint32_t>, BootClock> changed_clocks_;
+  std::map<SiteIndex, uint32_t> first_own_epochs_;  // Of the rows that this object has inserted.
 };
 
 }  // namespace stormmesh
