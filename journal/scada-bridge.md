@@ -14,8 +14,8 @@ The rules below were checked against the text of the Sparkplug specification and
 | a program of its own, linked to libmosquitto | Debian has no static library, so the whole package would depend on it. |
 | **`stormmesh scada`, which reads the store and loads libmosquitto at first use** | Chosen. It shares `LiveStateReader` with the dashboard, so both agree on what is stale. |
 
-It has one thread. With libmosquitto's network thread, a read of the store that hangs would leave the session alive and every value good.
-With one thread it misses the keep-alive, and the broker sends the will. The library's reconnection also repeats the old will, with the old `bdSeq`.
+One thread serves the session and waits for each [read of the store](frozen-store-left-scada-good.md). With libmosquitto's network thread, a bridge that hangs would leave the session alive and every value good.
+This one misses the keep-alive, and the broker sends the will. The library's reconnection also repeats the old will, with the old `bdSeq`.
 Its non-blocking connect tries only a host's first address, and under TLS takes a refused connection for one in progress. So the connect blocks, under a timer.
 
 The payload is written with protozero, which is header-only. libprotobuf or nanopb would need the specification's `.proto` file in the repository and a code generator, for 15 fields.

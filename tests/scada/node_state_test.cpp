@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "operations/dashboard/metrics.h"
+#include "operations/scada/node_state_reader.h"
 
 namespace stormmesh::scada {
 namespace {
@@ -225,6 +226,37 @@ TEST(RebirthRequest, NoTruncatedOrDamagedPayloadIsReadPastItsEnd) {
       EXPECT_FALSE(is_rebirth_request({bytes.data(), size}));
     }
   }
+}
+
+// Every read of its store blocks until `resumption` is set.
+class FrozenSource final : public WatchSource {
+ public:
+  explicit FrozenSource(std::shared_future<void> resumption) : resumption_(std::move(resumption)) {}
+
+  const City& get_city() const override { return city_; }
+  std::filesystem::path get_directory() const override { return {}; }
+  PageJson describe_heading() const override { return {}; }
+  StoreLocation get_store_location() const override {
+    EXPECT_EQ(resumption_.wait_for(std::chrono::seconds(60)), std::future_status::ready);
+    throw std::runtime_error("the store has resumed");
+  }
+  std::optional<LiveClock> read_clock() const override { return std::nullopt; }
+  std::unique_ptr<OrderLink> open_order_link() const override { return nullptr; }
+
+ private:
+  City city_;
+  std::shared_future<void> resumption_;
+};
+
+TEST(NodeStateReader, AFrozenStoreMakesTheValuesStaleWithoutBlockingTheBridge) {
+  std::promise<void> resumption;
+  NodeStateReader reader(std::make_unique<FrozenSource>(resumption.get_future().share()));
+  for (int count = 0; count < 2; ++count) {
+    const NodeState node = reader.read_state();
+    EXPECT_EQ(node.metrics.front().quality, Quality::kStale);
+    EXPECT_EQ(node.metrics.back().value, MetricValue(std::string("waiting")));
+  }
+  resumption.set_value();
 }
 
 }  // namespace

@@ -2,11 +2,13 @@
 
 import contextlib
 import json
+import select
 import signal
 import socket
+import time
 
 import pytest
-from cluster.conftest import TIMEOUT_S, run_program, wait_until
+from cluster.conftest import SITE_COUNT, TIMEOUT_S, run_program, wait_until
 from deployment.conftest import HOST
 from sparkplug_host import GROUP_ID, NODE_ID, Broker, Host, create_certificate
 
@@ -154,6 +156,29 @@ def test_a_silent_broker_times_out_and_the_next_is_tried(pilot, broker, host, st
         start_bridge(brokers=[f"mqtts://{HOST}:18885", broker.url])
         wait_for_births(host, 1)
     assert "18885: no CONNACK within 10 s" in pilot.read_log("bridge")
+
+
+def test_births_that_take_longer_than_two_keep_alives_arrive_in_one_session(
+        pilot, broker, start_bridge, city_directory) -> None:
+    """A birth has over 1,000 bytes, so they take over 15 s on this link."""
+    birth_byte_count = 1000 * SITE_COUNT
+    bytes_per_s = birth_byte_count / 15
+    assert run_program("commission", city_directory / "scenario.toml", "--out", pilot.deployment).returncode == 0
+    with socket.socket() as listener, socket.create_connection((HOST, broker.port)) as upstream:
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1024)
+        listener.bind((HOST, 0))
+        listener.listen()
+        listener.settimeout(TIMEOUT_S)
+        start_bridge(brokers=[f"mqtts://{HOST}:{listener.getsockname()[1]}"], keep_alive_s=6)
+        with listener.accept()[0] as bridge:
+            start_s, byte_count = time.monotonic(), 0
+            while byte_count < birth_byte_count:
+                is_due = byte_count <= bytes_per_s * (time.monotonic() - start_s)
+                for source in select.select([upstream, bridge] if is_due else [upstream], [], [], 0.02)[0]:
+                    data = source.recv(256)
+                    assert data and "keep_alive_s" not in pilot.read_log("bridge"), pilot.read_log("bridge")
+                    (upstream if source is bridge else bridge).sendall(data)
+                    byte_count += len(data) if source is bridge else 0
 
 
 def test_the_bridge_feeds_the_watchdog_without_a_broker(pilot, broker, start_bridge, monkeypatch):

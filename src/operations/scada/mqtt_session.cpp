@@ -1,6 +1,8 @@
 #include "operations/scada/mqtt_session.h"
 
 #include <mosquitto.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/time.h>
 
 #include <cerrno>
@@ -19,6 +21,7 @@ namespace {
 constexpr std::chrono::seconds kConnectTimeout{5};  // For each address of the host.
 constexpr std::chrono::seconds kReplyTimeout{10};
 constexpr std::chrono::milliseconds kLoopTimeout{100};
+constexpr int kMaxUnsentByteCount = 1024;
 constexpr int kSubscriptionFailure = 0x80;  // MQTT 3.1.1, section 3.9.3.
 
 // Interrupts blocking system calls while it exists. connect(2) would otherwise take two minutes to give up on
@@ -64,6 +67,9 @@ MqttSession::MqttSession(const ScadaConfig& config, const Broker& broker, const 
     throw MqttError(fmt::format("no TCP connection within {} s", kConnectTimeout.count()));
   }
   check_result(result);
+  // Otherwise the kernel takes megabytes, behind which a PINGREQ would wait.
+  setsockopt(MOSQUITTO(socket)(client_.get()), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentByteCount,
+             sizeof kMaxUnsentByteCount);
 }
 
 void MqttSession::set_callbacks() {

@@ -20,10 +20,18 @@ void NodeStateReader::replace_source(std::unique_ptr<WatchSource> source) {
 }
 
 NodeState NodeStateReader::read_state() {
-  if (monitor_) {
-    monitor_->check_directory();
+  const bool is_overdue = pending_state_.valid();
+  if (!is_overdue) {
+    if (monitor_) {
+      monitor_->check_directory();
+    }
+    pending_state_ = std::async(std::launch::async, &LiveStateReader::read_state, &reader_.value());
   }
-  LiveState state = reader_->read_state();
+  const std::chrono::duration<double> timeout(is_overdue ? 0 : kStallTimeoutS);
+  LiveState state = pending_state_.wait_for(timeout) == std::future_status::ready
+                        ? pending_state_.get()
+                        : LiveState{.problem = fmt::format("a read of the store has not ended within {} s",
+                                                           kStallTimeoutS)};
   if (state.problem.empty()) {
     historian_faults_.clear_fault();
   } else {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <future>
 #include <memory>
 #include <optional>
 
@@ -19,6 +20,8 @@ class NodeStateReader {
   // Follows the changes by `apply`. Throws InputError unless `deployment_directory` holds a deployment.
   explicit NodeStateReader(const std::filesystem::path& deployment_directory);
 
+  // Returns within kStallTimeoutS. A read of the store that takes longer continues, and all values are stale
+  // until it ends.
   NodeState read_state();
 
  private:
@@ -30,6 +33,7 @@ class NodeStateReader {
   TimeConverter times_;
   FaultLog historian_faults_{"historian"};
   std::optional<DeploymentMonitor> monitor_;
+  std::future<LiveState> pending_state_;  // Uses `reader_`.
 };
 
 }  // namespace stormmesh::scada

@@ -1,5 +1,6 @@
 #include "operations/scada/scada_bridge.h"
 
+#include <deque>
 #include <fstream>
 #include <nlohmann/json.hpp>
 #include <thread>
@@ -108,15 +109,18 @@ class Bridge {
   }
 
   void publish_states(MqttSession& session, EdgeNode& node) {
+    std::deque<MqttMessage> messages;
     for (Clock::time_point next_read_time; host_.is_online && keep_running();
          receive_messages(session, node)) {
       // Behind a slow broker, states are skipped and not queued.
-      if (Clock::now() >= next_read_time && !session.has_queued_output()) {
+      if (Clock::now() >= next_read_time && messages.empty() && !session.has_queued_output()) {
         next_read_time = Clock::now() + kReadPeriod;
         NodeState state = reader_.read_state();
-        for (const MqttMessage& message : node.report_state(std::move(state), read_unix_ms())) {
-          session.publish(message);
-        }
+        std::ranges::move(node.report_state(std::move(state), read_unix_ms()), std::back_inserter(messages));
+      }
+      // A PINGREQ follows all that the session has queued, and must be answered within keep_alive_s.
+      for (; !messages.empty() && !session.has_queued_output(); messages.pop_front()) {
+        session.publish(messages.front());
       }
     }
   }
