@@ -1,6 +1,6 @@
 # A shelving under a fast clock vanishes at the correction, and hides a later spill (TL5)
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** a tester, at c8044460. Severity: medium. Source paths are under `src/`.
 
@@ -13,4 +13,15 @@ probably because `peer_rows.cpp:230` orders actions by their dates.
 
 **Cause.** `operations/dashboard/alarms.cpp:135-136` suspends a shelving that is dated in the future instead of ending or re-dating it, and the dates are those of one machine (`operator_requests.cpp:107,113`).
 
-**Script.** `tests/known_bugs/scripts/shelving_returns_after_clock_step.py`
+**Fix.** A historian appends an unshelving, by the author `historian`, for each shelving that is dated over 30 s in its future. The shelving ends at the correction, as it already seemed to, and never returns.
+It checks every 10 s, and only the rows that it saw at the previous check, because a commit's time can precede an action that arrived during it. A peer orders the copied unshelving before the shelving, so the fast historian keeps its own.
+
+| option, judged by reasoning | why not |
+| --- | --- |
+| End it in `watch` | A reader has no memory of a date that was once in the future. |
+| Move it by the step of the clock | The step is unknown after a reboot, and for a row from a peer. |
+| Let each historian date a submission itself | The slower historian then copies the faster one's row, which is in its future again. |
+
+**Cost.** The operator has to shelve again after a correction. While two historians' clocks differ by over 30 s, a shelving holds at only one of them, so its alarm keeps paging.
+
+**Test.** `Stores.AShelvingThatIsDatedInTheFutureEndsAndNeverTakesEffect`, on both stores. The tester's script exited 1 before and 0 after.

@@ -207,5 +207,19 @@ TEST_P(Stores, AlarmActionsOfASecondConnectionSurviveARestart) {
   EXPECT_EQ(latest[0].occurrence.raised_ms, occurrence.raised_ms);
 }
 
+TEST_P(Stores, AShelvingThatIsDatedInTheFutureEndsAndNeverTakesEffect) {
+  Database database(store.location, StoreAccess::kReadWrite);
+  store_alarm_actions(
+      database,
+      std::array{AlarmAction{AlarmActionKind::kShelve, {"spill", 0, 0}, "fast", 1'200'000, 1'600'000},
+                 AlarmAction{AlarmActionKind::kShelve, {"spill", 1, 0}, "right", 0, 1'600'000}});
+  store.commit_full_scrub();
+  store.commit_full_scrub();
+  EXPECT_THAT(HistorianReader(store.location).read_alarm_actions(),
+              ElementsAre(testing::Field(&AlarmAction::author, "right"),
+                          testing::Field(&AlarmAction::kind, AlarmActionKind::kUnshelve)));
+  EXPECT_EQ(query_integer(database, "SELECT count(*) FROM alarm_actions"), 3);
+}
+
 }  // namespace
 }  // namespace stormmesh::test

@@ -8,9 +8,10 @@
 
 namespace stormmesh {
 
-// `actions` differ only in their occurrences. Returns once any of `historians` has stored each; the others
-// copy what they lack. Throws std::runtime_error if none answers.
+// `actions` differ only in their occurrences. Returns once all `historians` have stored each, since `watch`
+// may read any of their stores. One that answers `peer_timeout_us` after the first is not awaited, and copies
+// what it lacks. Throws std::runtime_error if none answers.
 void send_alarm_actions(LinkPort& port, std::span<const LinkPeer> historians,
-                        std::span<const AlarmAction> actions);
+                        std::span<const AlarmAction> actions, int64_t peer_timeout_us = 1'000'000);
 
 }  // namespace stormmesh

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
+#include "platform/drivers/system_clock.h"
 #include "platform/support/input_error.h"
 #include "services/historian/backup/restore_lock.h"
 #include "services/historian/integrity/checked_tables.h"
@@ -34,12 +36,33 @@ SELECT action, alarm, site_id, raised_ms, author, time_ms, until_ms FROM (
   FROM alarm_actions WHERE {}) AS actions
 WHERE action_id = latest_id ORDER BY action_id)sql";
 
+// Those that start after ?1, have an id of at most ?2, and that no action has replaced.
+constexpr const char* kSelectFutureShelvings = R"sql(
+SELECT alarm, site_id, raised_ms FROM alarm_actions AS shelvings
+WHERE action = 'shelve' AND until_ms > ?1 AND time_ms > ?1 AND action_id + 0 <= ?2 AND NOT EXISTS (
+  SELECT * FROM alarm_actions WHERE action_id > shelvings.action_id AND action != 'acknowledge'
+  AND site_id = shelvings.site_id AND alarm = shelvings.alarm))sql";
+
 std::string quote_sql_text(std::string_view text) {
   std::string literal = "'";
   for (const char character : text) {
     literal.append(character == '\'' ? 2 : 1, character);
   }
   return literal + "'";
+}
+
+int64_t read_last_action_id(Database& database) {
+  return query_integer(database, "SELECT max(action_id) FROM alarm_actions");
+}
+
+void insert_actions(Database& database, std::span<const AlarmAction> actions) {
+  int64_t action_id = read_last_action_id(database);
+  Statement insert(database, kInsertAlarmAction);
+  for (const auto& [kind, occurrence, author, time_ms, until_ms] : actions) {
+    insert.run_with_checksum(time_ms, occurrence.site, occurrence.alarm,
+                             kActionNames.at(static_cast<size_t>(kind)), occurrence.raised_ms, until_ms,
+                             author, ++action_id);
+  }
 }
 
 }  // namespace
@@ -55,13 +78,7 @@ AlarmActionKind parse_alarm_action(std::string_view name) {
 void store_alarm_actions(Database& database, std::span<const AlarmAction> actions) {
   refuse_write_during_restore(database);
   Transaction transaction(database);
-  int64_t action_id = query_integer(database, "SELECT max(action_id) FROM alarm_actions");
-  Statement insert(database, kInsertAlarmAction);
-  for (const auto& [kind, occurrence, author, time_ms, until_ms] : actions) {
-    insert.run_with_checksum(time_ms, occurrence.site, occurrence.alarm,
-                             kActionNames.at(static_cast<size_t>(kind)), occurrence.raised_ms, until_ms,
-                             author, ++action_id);
-  }
+  insert_actions(database, actions);
   transaction.commit();
   refuse_write_during_restore(database);  // One may have begun meanwhile.
 }
@@ -98,6 +115,26 @@ std::vector<AlarmAction> read_latest_alarm_actions(Database& database, std::stri
                        .until_ms = row.get(6)});
   });
   return actions;
+}
+
+void FutureShelvingMonitor::end_future_shelvings(Database& database, int64_t now_ms) {
+  constexpr int64_t kCheckPeriodMs = 10'000;
+  if (now_ms < next_check_ms_) {
+    return;
+  }
+  next_check_ms_ = now_ms + kCheckPeriodMs;
+  const int64_t checked_id = std::exchange(last_action_id_, read_last_action_id(database));
+  std::vector<AlarmAction> actions;
+  Statement query(database, kSelectFutureShelvings);
+  for (query.bind(now_ms + kMaxDateErrorMs, checked_id); query.step();) {
+    actions.push_back({AlarmActionKind::kUnshelve,
+                       {query.get_text(0), query.get<SiteIndex>(1), query.get(2)},
+                       "historian",
+                       now_ms});
+  }
+  if (!actions.empty()) {
+    insert_actions(database, actions);
+  }
 }
 
 }  // namespace stormmesh

@@ -69,4 +69,17 @@ std::string select_current_alarm_actions(Database& database, std::span<const Occ
 // latest shelving or unshelving of each site and alarm; oldest first.
 std::vector<AlarmAction> read_latest_alarm_actions(Database& database, std::string_view condition = "TRUE");
 
+// Ends each shelving that is dated in the future, as after the correction of a fast clock. It would otherwise
+// take effect at that date, unseen until then.
+class FutureShelvingMonitor {
+ public:
+  // In a transaction.
+  void end_future_shelvings(Database& database, int64_t now_ms);
+
+ private:
+  int64_t next_check_ms_ = INT64_MIN;
+  // At the previous check. A commit's time may precede an action that has been stored since.
+  int64_t last_action_id_ = 0;
+};
+
 }  // namespace stormmesh

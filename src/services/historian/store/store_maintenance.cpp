@@ -43,6 +43,7 @@ void StoreMaintenance::run_next_step(int64_t now_ms, const RecordStore& store) {
     }
   }
   level_thinner_.thin_next_window(now_ms);
+  shelving_monitor_.end_future_shelvings(database_, now_ms);
 }
 
 }  // namespace stormmesh

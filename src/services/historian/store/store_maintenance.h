@@ -1,5 +1,5 @@
 // The bounded work that each commit of a historian with readers does on the older history: it verifies rows,
-// packs records and thins levels.
+// packs records, thins levels and ends misdated shelvings.
 #pragma once
 
 #include <cstdint>
@@ -8,6 +8,7 @@
 #include "services/historian/integrity/record_repair.h"
 #include "services/historian/integrity/record_scrubber.h"
 #include "services/historian/integrity/row_scrubber.h"
+#include "services/historian/store/alarm_actions.h"
 #include "services/historian/store/level_thinner.h"
 
 namespace stormmesh {
@@ -30,6 +31,7 @@ class StoreMaintenance {
   RowScrubber small_table_scrubber_;
   RowScrubber level_scrubber_;
   LevelThinner level_thinner_;
+  FutureShelvingMonitor shelving_monitor_;
 };
 
 }  // namespace stormmesh
