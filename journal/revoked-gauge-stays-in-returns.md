@@ -1,6 +1,6 @@
 # A gauge site that was revoked and then removed lowers the rain of every later return (TT7)
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** a tester, at c8044460. Severity: low to medium. Source paths are under `src/`.
 
@@ -11,4 +11,9 @@ gauge. Without `revoke` it has the whole rain and 100%.
 
 **Cause.** As in TT6; here `analysis/report/deployment_report.cpp:60` reads the state.
 
-**Script.** `tests/known_bugs/scripts/revoked_gauge_halves_later_rain.py`
+**Fix.** The report and the dashboard leave out a gauge that the catalogue has retired. A second cause was behind the script's wait of a day: any gauge with a record within a day of the period entered its mean with 0 mm,
+also one that was removed before the period or first mapped after it. A gauge now needs a record in the period or on both sides of it, or must be mapped and have an earlier one.
+
+**Cost.** A site that is revoked and not yet replaced no longer lowers the coverage of later periods.
+
+**Tests.** `test_a_revoked_and_removed_gauge_is_no_part_of_a_later_return`, which fails on the programs of 210266ca, and `PeriodReport.AGaugeIsNoPartOfAPeriodBeforeItsFirstRecordOrAfterItsRemoval`. The tester's script exited 1 before and 0 after.

@@ -1,6 +1,6 @@
 # An outfall whose meter has moved away from a revoked site stays with that site (TT6)
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** a tester, at c8044460. Severity: low to medium. Source paths are under `src/`.
 
@@ -13,4 +13,6 @@ the revoked site, permanently (`operations/scada/node_state.cpp:112`). It needs 
 **Cause.** `apply` never rewrites a revoked site's file (`operations/deployment/apply.cpp:474`), so it stays `active` after the removal, and
 `operations/deployment/deployed_city.cpp:107` checks only that state.
 
-**Script.** `tests/known_bugs/scripts/revoked_site_keeps_moved_meter.py`
+**Fix.** The deployed city also takes a site as out of service if the historian's catalogue has retired it, which holds for a revoked one. Rewriting the revoked file was rejected, by reasoning: it would not repair a directory whose removal is past.
+
+**Test.** `test_an_outfall_follows_its_meter_from_a_revoked_site`, which fails on the programs of 210266ca. The tester's script exited 1 before and 0 after.

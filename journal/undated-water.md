@@ -18,7 +18,7 @@ the report share `is_rain_counted_late`.
 **R4.** The manual put a block in the period in which it starts, and the code in that of its first discharge. The method says neither. By the
 manual's rule, a spill on 1 February would change January's complete return, so I corrected the manual, and a test pins the code.
 
-**PG2.** A period whose end no reading has confirmed is `provisional`. Making it incomplete would do so to every report up to the present.
+**PG2.** A period whose end no reading has confirmed is `provisional`. Its `complete` came later: [complete-before-its-end](complete-before-its-end.md).
 
 **Cost.** A past return with water in an outage of over 4 minutes now has a shorter duration and `complete` false, and one with a flow under
 1 L/s may count more. A restart is still bridged, so a duration can be up to `refresh_s` and 3 minutes too long for each.

@@ -103,10 +103,13 @@ class PeriodReport : public testing::Test {
   // The row of return.csv after the name and the period.
   std::string read_return_row(TimeRange period) const {
     const DeploymentHistory history(store.location, kCalendar, period);
-    const std::string text =
-        SpillReturn{history.get_catalogue(), kCalendar.start_unix_s, history.get_period(),
-                    history.read_spills(), history.read_rain(history.get_period())}
-            .format_outfalls_csv();
+    const std::string text = SpillReturn{history.get_catalogue(),
+                                         kCalendar.start_unix_s,
+                                         history.get_period(),
+                                         history.read_spills(),
+                                         history.read_rain(history.get_period()),
+                                         history.get_record_period().to_ms == INT64_MAX}
+                                 .format_outfalls_csv();
     return text.substr(text.rfind("Z,") + 2);
   }
 
@@ -355,11 +358,36 @@ TEST_F(PeriodReport, ABlockCountsInThePeriodOfItsFirstDischarge) {
   EXPECT_EQ(summarise_spills(read_outfall({10 * kDayMs, 11 * kDayMs})).count_12_24, 1);
 }
 
-TEST_F(PeriodReport, APeriodWhoseEndNoReadingConfirmsIsProvisional) {
+TEST_F(PeriodReport, APeriodWhoseEndNoReadingConfirmsIsProvisionalAndIncomplete) {
   log_until(kDayMs + kMinuteMs);
   commit_log();
   EXPECT_THAT(read_return_row({0, kDayMs}), HasSubstr(",true,false,"));
-  EXPECT_THAT(read_return_row({0, kDayMs + 30'000}), HasSubstr(",true,true,"));
+  EXPECT_THAT(read_return_row({0, kDayMs + 30'000}), HasSubstr(",false,true,"));
+}
+
+TEST_F(PeriodReport, ARowUpToThePresentEndsAtItsLastReading) {
+  log_until(kDayMs + kMinuteMs);
+  commit_log();
+  const DeploymentHistory history(store.location, kCalendar, {});
+  const SpillReturn spill_return{
+      history.get_catalogue(), kCalendar.start_unix_s, history.get_period(), history.read_spills(), {}, true};
+  EXPECT_THAT(spill_return.format_outfalls_csv(),
+              HasSubstr(",2100-01-02T00:00:00Z,0,0,0,0,0,0.000000,0.000000,100.0,true,true,"));
+}
+
+TEST_F(PeriodReport, AGaugeIsNoPartOfAPeriodBeforeItsFirstRecordOrAfterItsRemoval) {
+  log_until(10 * kHourMs);
+  commit_log();
+  const DeploymentHistory history(store.location, kCalendar, {});
+  const auto count_gauges = [&](TimeRange period, const std::vector<SiteIndex>& mapped_sites) {
+    std::vector<GaugeRain> gauges = history.read_rain(period);
+    add_silent_gauges(history.get_reader().get_database(), period, mapped_sites, gauges);
+    return gauges.size();
+  };
+  EXPECT_EQ(count_gauges({-2 * kHourMs, -kHourMs}, {0}), 0);
+  EXPECT_EQ(count_gauges({kHourMs + kMinuteMs, kHourMs + 2 * kMinuteMs}, {}), 1);
+  EXPECT_EQ(count_gauges({11 * kHourMs, 12 * kHourMs}, {0}), 1);
+  EXPECT_EQ(count_gauges({11 * kHourMs, 12 * kHourMs}, {}), 0);
 }
 
 TEST_F(PeriodReport, AMonthReadsASmallPartOfTenYears) {

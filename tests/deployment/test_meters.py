@@ -3,13 +3,15 @@
 import contextlib
 import csv
 import json
+import re
 import shutil
 import sqlite3
+from collections.abc import Callable
 from datetime import datetime, timedelta, timezone
 
 import pytest
 
-from conftest import SPEED, replace_text, run_program, wait_until
+from conftest import SPEED, Pilot, replace_text, run_program, wait_until
 
 # Two or three requests make a sample, and a reading is confirmed after seven samples.
 CONFIRMING_READ_COUNT = 40
@@ -304,6 +306,50 @@ def test_a_renamed_outfall_does_not_book_its_past_again(running_pilot):
     pilot.add_spill("R2", 3)
     assert read_outfall_totals(pilot) == [("CSO_NEW", 20_000, 0), ("CSO_R2", 5_003_000, 0),
                                           ("CSO_R6", 1_000_000, 0)]
+
+
+def read_return_rows(pilot: Pilot, *arguments: str) -> dict[str, dict[str, str]]:
+    pilot.run_command("report", *arguments)
+    with open(pilot.deployment / "return.csv") as file:
+        return {row["outfall"]: row for row in csv.DictReader(file)}
+
+
+def test_each_name_of_a_renamed_outfall_has_its_own_time_and_one_12_24_sequence(running_pilot: Pilot) -> None:
+    def read_figures(*arguments: str) -> dict[str, tuple[float, int]]:
+        return {name: (float(row["volume_m3"]), int(row["count_12_24"]))
+                for name, row in read_return_rows(pilot, *arguments).items() if name in ("CSO_R2", "CSO_NEW")}
+
+    pilot = running_pilot
+    pilot.add_spill("R2", 5000)
+    rename_outfalls(pilot, {"CSO_R2": "CSO_NEW"})
+    pilot.add_spill("R2", 20)
+    assert read_figures() == {"CSO_R2": (5, 1), "CSO_NEW": (0.02, 0)}
+    [(time_ms,)] = pilot.query("SELECT min(time_ms) FROM records WHERE asset = 'CSO_NEW'")
+    start_unix_s = pilot.read_config("historian")["program"]["calendar"]["start_unix_s"]
+    edge = f"{datetime.fromtimestamp(start_unix_s + time_ms // 1000, timezone.utc):%FT%TZ}"
+    assert list(read_figures("--from", edge)) == ["CSO_NEW"]
+    rename_outfalls(pilot, {"CSO_NEW": "CSO_R2"})
+    pilot.add_spill("R2", 3)
+    assert read_figures() == {"CSO_R2": (5.003, 1), "CSO_NEW": (0.02, 0)}
+
+
+def test_an_outfall_follows_its_meter_from_a_revoked_site(
+        running_pilot: Pilot, fetch_dashboard: Callable[[str], str]) -> None:
+    pilot = running_pilot
+    pilot.wait_for_reading("R6")
+    pilot.kill_program("R6")
+    pilot.run_command("revoke", "R6")
+    pilot.edit_sites(r"^R6,.*\n", "")
+    path = pilot.deployment / "field.toml"
+    line, = re.findall(r"totalisers\.CSO_R6.*\n", path.read_text())
+    replace_text(path, re.escape(line), "")
+    replace_text(path, r"^\[sites\.N4\.modbus\]\n", rf"\g<0>{line}")
+    pilot.apply_scenario()
+    pilot.wait_for_reading("N4")
+    pilot.plcs["N4"].pending_steps_litres.extend([1] * 100_000)
+    outfalls = wait_until(lambda: re.findall(r'active_alarm{alarm="spill",site="N4",outfall="(\w*)"',
+                                             fetch_dashboard("/metrics")))
+    assert outfalls == ["CSO_R6"]
 
 
 def test_a_rename_in_letter_case_alone_changes_no_site(pilot):

@@ -1,8 +1,10 @@
 """One controller with a rain gauge's counter on pymodbus, the historian and the dashboard."""
 
+import csv
 import itertools
 import json
 import subprocess
+import time
 
 from conftest import GATE_SITES, PROGRAM, TIMEOUT_S, Pilot, replace_text, wait_until
 
@@ -96,3 +98,18 @@ def test_heavy_rain_at_one_of_the_examples_gauges_revokes_the_permits_of_other_s
 
     assert not add_rain_and_list_revoked_sites()
     wait_until(lambda: add_rain_and_list_revoked_sites() == set(GATE_SITES))
+
+
+def test_a_revoked_and_removed_gauge_is_no_part_of_a_later_return(running_pilot: Pilot) -> None:
+    pilot = running_pilot
+    wait_until(lambda: pilot.list_sites_with("rain") == ["N3", "N7"])
+    pilot.kill_program("N7")
+    pilot.run_command("revoke", "N7")
+    pilot.edit_sites(r"^N7,.*\n", "")
+    pilot.apply_scenario()
+    [(last_s,)] = pilot.query("SELECT max(time_ms) / 1000 FROM rain WHERE site = 'N7'")
+    wait_until(lambda: pilot.query("SELECT 1 FROM heartbeat WHERE time_ms > ?", 1000 * last_s + 10_000))
+    start_unix_s = pilot.read_config("historian")["program"]["calendar"]["start_unix_s"]
+    pilot.run_command("report", "--from", time.strftime("%FT%TZ", time.gmtime(start_unix_s + last_s + 1)))
+    with open(pilot.deployment / "daily_rain.csv") as file:
+        assert {row["site"] for row in csv.DictReader(file)} == {"N3"}

@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 
 #include <algorithm>
+#include <set>
 
 #include "analysis/report/period_spills.h"
 #include "core/controller/event_log/spill_readings.h"
@@ -34,6 +35,75 @@ int64_t find_first_record_ms(const HistorianReader& reader, const RecordDates& d
     }
   }
   return first_ms;
+}
+
+// The part of a report's period in which an outfall had one name.
+struct OutfallPart {
+  std::string name;
+  SpillTotal total;
+  TimeRange period;
+};
+
+// The true time of the last reading of `totalisers`, or INT64_MIN.
+int64_t find_last_reading_ms(std::span<const TotaliserId> totalisers,
+                             std::span<const std::vector<MeterLedger>> ledgers, RecordDates& dates) {
+  int64_t last_ms = INT64_MIN;
+  for (const auto& [site, index] : totalisers) {
+    const MeterState& state = ledgers[site][index].state;
+    for (const BootDates& boot : dates.read_boots(site)) {
+      last_ms = boot.epoch == state.epoch ? std::max(last_ms, state.time_ms - boot.lead_ms) : last_ms;
+    }
+  }
+  return last_ms;
+}
+
+// Replaces the parts of `meter` with consecutive ones that each read its whole history, so that a 12/24 block
+// continues across a rename. A name lasts until its last reading.
+void join_names(const RenamedMeter& meter, std::span<const std::vector<MeterLedger>> ledgers,
+                RecordDates& dates, std::vector<OutfallPart>& parts) {
+  std::vector<OutfallPart> joined_parts;
+  SpillTotal joined;
+  std::vector<TotaliserId> totalisers;
+  for (const MeterName& name : meter) {
+    const auto part = std::ranges::find_if(parts, [&](const OutfallPart& candidate) {
+      return std::ranges::includes(candidate.total.totalisers,
+                                   std::set(name.totalisers.begin(), name.totalisers.end()));
+    });
+    // In an incomplete rollout the store may lack a totaliser of the configuration.
+    if (part == parts.end()) {
+      return;
+    }
+    const bool has_unknown_volume = joined.has_unknown_volume || part->total.has_unknown_volume;
+    joined = part->total.has_reading || !joined.has_reading ? part->total : joined;
+    joined.has_unknown_volume = has_unknown_volume;
+    totalisers.insert(totalisers.end(), name.totalisers.begin(), name.totalisers.end());
+    joined_parts.push_back(*part);
+  }
+  joined.totalisers = totalisers;
+  std::erase_if(parts, [&](const OutfallPart& part) {
+    return std::ranges::count(joined_parts, part.name, &OutfallPart::name) > 0;
+  });
+  int64_t start_ms = INT64_MIN;
+  for (size_t index = 0; index < meter.size(); ++index) {
+    const int64_t end_ms =
+        index + 1 == meter.size()
+            ? INT64_MAX
+            : std::max(start_ms, find_last_reading_ms(meter[index].totalisers, ledgers, dates));
+    const TimeRange period = joined_parts[index].period;
+    if (const TimeRange part{period.clamp_ms(start_ms), period.clamp_ms(end_ms)}; part.from_ms < part.to_ms) {
+      parts.push_back({joined_parts[index].name, joined, part});
+    }
+    start_ms = end_ms;
+  }
+}
+
+// `weight` is the fraction of their joint time that `later` has.
+void append_part(const OutfallSpills& later, double weight, OutfallSpills& outfall) {
+  std::ranges::copy(later.spills, std::back_inserter(outfall.spills));
+  std::ranges::copy(later.unknown_intervals, std::back_inserter(outfall.unknown_intervals));
+  outfall.coverage_fraction += weight * (later.coverage_fraction - outfall.coverage_fraction);
+  outfall.unknown_from_ms = later.unknown_from_ms;
+  outfall.unconfirmed_from_ms = later.unconfirmed_from_ms;
 }
 
 }  // namespace
@@ -75,32 +145,53 @@ DeploymentHistory::DeploymentHistory(const StoreLocation& location, const Calend
   }
 }
 
-std::vector<OutfallSpills> DeploymentHistory::read_spills() const {
+std::vector<OutfallSpills> DeploymentHistory::read_spills(
+    std::span<const RenamedMeter> renamed_meters) const {
   const std::vector<SiteStatus> statuses = reader_.read_statuses();
   const std::vector<std::vector<MeterLedger>> ledgers = reader_.read_ledgers();
   const SpillSource source{*dates_, statuses, first_ms_, now_ms_};
-  std::vector<OutfallSpills> outfalls;
+  std::vector<OutfallPart> parts;
   for (const SpillTotal& total :
        list_spill_totals(catalogue_, ledgers, statuses, now_ms_, read_latest_boots(reader_, ledgers))) {
     if (total.is_river) {
       const TotaliserId first = total.totalisers.front();
-      const int64_t age_ms = now_ms_ + statuses[total.newest.site].clock_lead_ms -
-                             ledgers[total.newest.site][total.newest.index].state.time_ms;
-      const bool is_current = (is_historian_running_ && total.is_current()) || total.has_ended ||
-                              (total.has_reading && age_ms <= kReportingDelayMs);
-      outfalls.push_back(read_outfall_spills(source, catalogue_[first.site].totalisers[first.index].node,
-                                             total, is_current, record_period_));
-      if (total.has_ended) {
-        outfalls.back().unconfirmed_from_ms.reset();
-      }
+      parts.push_back({catalogue_[first.site].totalisers[first.index].node, total, record_period_});
+    }
+  }
+  for (const RenamedMeter& meter : renamed_meters) {
+    join_names(meter, ledgers, *dates_, parts);
+  }
+  std::erase_if(parts, [&](const OutfallPart& part) {
+    return part.period.compute_overlap_ms(period_.from_ms, period_.to_ms) == 0;
+  });
+  std::ranges::stable_sort(parts, {}, &OutfallPart::name);
+  std::vector<OutfallSpills> outfalls;
+  for (const auto& [name, total, period] : parts) {
+    const int64_t age_ms = now_ms_ + statuses[total.newest.site].clock_lead_ms -
+                           ledgers[total.newest.site][total.newest.index].state.time_ms;
+    const bool is_current = (is_historian_running_ && total.is_current()) || total.has_ended ||
+                            (total.has_reading && age_ms <= kReportingDelayMs);
+    outfalls.push_back(read_outfall_spills(source, name, total, is_current, period));
+    if (total.has_ended) {
+      outfalls.back().unconfirmed_from_ms.reset();
     }
   }
   classify_weather(outfalls);
-  for (OutfallSpills& outfall : outfalls) {
-    clip_spills(outfall, record_period_, period_.from_ms);
+  std::vector<OutfallSpills> rows;
+  int64_t row_duration_ms = 0;
+  for (size_t index = 0; index < parts.size(); ++index) {
+    clip_spills(outfalls[index], parts[index].period, period_.from_ms);
+    const int64_t duration_ms = parts[index].period.compute_overlap_ms(period_.from_ms, period_.to_ms);
+    if (!rows.empty() && rows.back().name == parts[index].name) {
+      row_duration_ms += duration_ms;
+      append_part(outfalls[index], static_cast<double>(duration_ms) / static_cast<double>(row_duration_ms),
+                  rows.back());
+    } else {
+      row_duration_ms = duration_ms;
+      rows.push_back(std::move(outfalls[index]));
+    }
   }
-  std::ranges::stable_sort(outfalls, {}, &OutfallSpills::name);
-  return outfalls;
+  return rows;
 }
 
 // By the whole spill, so that both parts of one that crosses an end of the period agree.

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "analysis/report/recorded_rain.h"
+#include "analysis/report/renamed_meters.h"
 #include "analysis/report/spills.h"
 #include "operations/deployment/deployment.h"
 #include "operations/deployment/period_options.h"
@@ -31,7 +32,8 @@ class DeploymentHistory {
 
   std::vector<GaugeRain> read_rain(TimeRange period) const { return rain_reader_->read_rain(period); }
   // Of each river outfall, by name. They are clipped to the period, and their times count from its start.
-  std::vector<OutfallSpills> read_spills() const;
+  // A name of `renamed_meters` has only the time in which it was in use, and no entry without any.
+  std::vector<OutfallSpills> read_spills(std::span<const RenamedMeter> renamed_meters = {}) const;
 
  private:
   void classify_weather(std::span<OutfallSpills> outfalls) const;

@@ -111,9 +111,17 @@ std::vector<std::filesystem::path> write_deployment_report(const std::filesystem
   std::future<LogSummary> pending_summary = std::async(
       std::launch::async, summarise_logs, reader.get_database().get_location(), history.get_record_period());
   std::vector<GaugeRain> gauges = history.read_rain(period);
-  add_silent_gauges(reader.get_database(), period, mapped_gauges.get(), gauges);
-  const SpillReturn spill_return{catalogue, deployment.get_record().calendar.start_unix_s, period,
-                                 history.read_spills(), std::move(gauges)};
+  std::vector<SiteIndex> gauge_sites = mapped_gauges.get();
+  // The file of a revoked site stays as it was.
+  std::erase_if(gauge_sites,
+                [&](SiteIndex site) { return site < catalogue.size() && catalogue[site].is_retired; });
+  add_silent_gauges(reader.get_database(), period, gauge_sites, gauges);
+  const SpillReturn spill_return{catalogue,
+                                 deployment.get_record().calendar.start_unix_s,
+                                 period,
+                                 history.read_spills(list_renamed_meters(deployment)),
+                                 std::move(gauges),
+                                 history.get_record_period().to_ms == INT64_MAX};
   auto [counts, revocations, verification] = pending_summary.get();
 
   const int64_t duration_ms = period.to_ms - period.from_ms;

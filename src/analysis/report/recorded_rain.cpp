@@ -110,7 +110,7 @@ std::vector<GaugeRain> RainReader::read_rain(TimeRange period) {
   int64_t last_reading_ms = INT64_MIN;
   scan_records(context, [&](const StoredRecord& stored) {
     if (gauges.empty() || gauges.back().site != stored.site) {
-      gauges.push_back({stored.site});
+      gauges.push_back({.site = stored.site, .record_range = {stored.record.time_ms}});
       previous.reset();
       last_reading_ms = INT64_MIN;
     }
@@ -123,6 +123,7 @@ std::vector<GaugeRain> RainReader::read_rain(TimeRange period) {
     if (RainCoverage{stored.record.detail} != RainCoverage::kNoReading) {
       last_reading_ms = stored.record.time_ms;
     }
+    gauges.back().record_range.to_ms = gauges.back().intervals.back().end_ms;
     previous = stored.record;
   });
   for (GaugeRain& gauge : gauges) {
@@ -138,6 +139,9 @@ std::vector<GaugeRain> RainReader::read_rain(TimeRange period) {
 
 void add_silent_gauges(Database& database, TimeRange period, std::span<const SiteIndex> mapped_sites,
                        std::vector<GaugeRain>& gauges) {
+  std::erase_if(gauges, [&](const GaugeRain& gauge) {
+    return gauge.record_range.from_ms >= period.to_ms || gauge.record_range.to_ms < period.from_ms;
+  });
   for (const SiteIndex site : mapped_sites) {
     const auto position = std::ranges::lower_bound(gauges, site, {}, &GaugeRain::site);
     if (position != gauges.end() && position->site == site) {

@@ -29,6 +29,7 @@ struct RainTotal {
 struct GaugeRain {
   SiteIndex site = 0;
   std::vector<GaugeInterval> intervals;  // Ascending and contiguous.
+  TimeRange record_range{};              // The times of its first and last record that were read.
 
   // Those that overlap `period`, whole.
   std::span<const GaugeInterval> select_intervals(TimeRange period) const;
@@ -56,8 +57,8 @@ class RainReader {
   std::vector<StoredRecord> cached_records_;
 };
 
-// Adds each of `mapped_sites` that has logged rain before `period` and is not in `gauges`, as unknown
-// throughout it.
+// Removes the gauges whose records all lie on one side of `period`. Then adds each of `mapped_sites` that has
+// logged rain before it and is not in `gauges`, as unknown throughout it.
 void add_silent_gauges(Database& database, TimeRange period, std::span<const SiteIndex> mapped_sites,
                        std::vector<GaugeRain>& gauges);
 

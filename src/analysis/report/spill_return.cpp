@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 
 #include <cmath>
+#include <map>
 
 #include "analysis/report/spill_summary.h"
 #include "platform/support/csv_field.h"
@@ -68,9 +69,22 @@ std::string SpillReturn::format_outfalls_csv() const {
   std::string text =
       "outfall,from_utc,to_utc,spill_count,duration_s,count_12_24,dry_weather_count,unknown_weather_count,"
       "volume_m3,suspect_volume_m3,coverage_percent,complete,provisional,rain_mm,rain_coverage_percent\n";
-  const std::string rain = format_rain_fields(summarise_rain(gauges, period));
+  const int64_t duration_ms = period.to_ms - period.from_ms;
+  std::map<int64_t, std::string> rain_by_duration_ms;
   for (const OutfallSpills& outfall : outfalls) {
-    const SpillSummary summary = summarise_spills(outfall);
+    SpillSummary summary = summarise_spills(outfall);
+    // A site may have failed since its last reading, so a complete row cannot include that time.
+    const bool is_shortened = ends_at_present && summary.is_complete && outfall.unconfirmed_from_ms > 0;
+    summary.is_complete &= is_shortened || !outfall.unconfirmed_from_ms;
+    const int64_t row_duration_ms = is_shortened ? outfall.unconfirmed_from_ms.value_or(0) : duration_ms;
+    const TimeRange row_period{period.from_ms, period.from_ms + row_duration_ms};
+    const double coverage_fraction =
+        std::min(1.0, std::round(outfall.coverage_fraction * static_cast<double>(duration_ms)) /
+                          static_cast<double>(row_duration_ms));
+    std::string& rain = rain_by_duration_ms[row_duration_ms];
+    if (rain.empty()) {
+      rain = format_rain_fields(summarise_rain(gauges, row_period));
+    }
     // Silence never reads as no spill.
     const bool is_unknown = outfall.spills.empty() && outfall.coverage_fraction == 0 && !summary.is_complete;
     const std::string counts =
@@ -79,11 +93,10 @@ std::string SpillReturn::format_outfalls_csv() const {
             : fmt::format("{},{},{},{},{}", summary.spill_count, summary.duration_ms / 1000,
                           summary.count_12_24, summary.dry_weather_count, summary.unknown_weather_count);
     text += fmt::format("{},{},{},{},{},{},{},{},{}\n", escape_csv_field(outfall.name),
-                        format_utc_interval(start_unix_s, period.from_ms, period.to_ms), counts,
+                        format_utc_interval(start_unix_s, row_period.from_ms, row_period.to_ms), counts,
                         is_unknown || !summary.has_every_volume ? "" : format_spill_volume(summary.volume_ml),
-                        format_spill_volume(summary.suspect_ml),
-                        format_coverage_percent(outfall.coverage_fraction), summary.is_complete,
-                        summary.is_provisional || outfall.unconfirmed_from_ms, rain);
+                        format_spill_volume(summary.suspect_ml), format_coverage_percent(coverage_fraction),
+                        summary.is_complete, summary.is_provisional || outfall.unconfirmed_from_ms, rain);
   }
   return text;
 }

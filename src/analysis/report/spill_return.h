@@ -21,6 +21,7 @@ struct SpillReturn {
   TimeRange period;
   std::vector<OutfallSpills> outfalls;  // Their times count from the start of `period`.
   std::vector<GaugeRain> gauges;
+  bool ends_at_present = false;  // Each row then ends at its outfall's last reading.
 
   std::string format_outfalls_csv() const;
   std::string format_rain_csv() const;

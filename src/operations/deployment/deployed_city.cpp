@@ -80,7 +80,7 @@ City load_deployed_city(const Deployment& deployment) {
               .max_depth_m = config.site.max_depth_m,
               .is_gateway = config.site.is_gateway,
               .mode = config.site.mode};
-    if (config.site.has_rain_gauge && config.state != ServiceState::kRetired) {
+    if (config.site.has_rain_gauge && config.state != ServiceState::kRetired && !entry.is_retired) {
       site.rain_gauge = city.model.gauges.size();
       city.model.gauges.push_back({.name = config.name});
     }
@@ -100,11 +100,13 @@ City load_deployed_city(const Deployment& deployment) {
   city.driver_by_link.assign(city.model.links.size(), kNoSiteIndex);
   for (SiteIndex index = 0; const Site& site : city.sites) {
     city.site_by_node[site.node] = index;
+    // The file of a revoked site stays as it was.
+    const bool is_in_service = configs[index].state != ServiceState::kRetired && !catalogue[index].is_retired;
     // A node without a meter has no logger, so that nothing shows its spill as 0.
     for (size_t totaliser = 0; const CatalogueTotaliser& entry : catalogue[index].totalisers) {
       if (const uint32_t node = site.totaliser_nodes[totaliser++];
           configs[index].modbus.totalisers.contains(entry.node) &&
-          (configs[index].state != ServiceState::kRetired || city.logger_by_node[node] == kNoSiteIndex)) {
+          (is_in_service || city.logger_by_node[node] == kNoSiteIndex)) {
         city.logger_by_node[node] = index;
       }
     }

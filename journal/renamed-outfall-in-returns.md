@@ -1,0 +1,18 @@
+# A renamed outfall stayed in every later return (MT6)
+
+**Found by** a tester.
+
+**How it showed.** After CSO_R2 became CSO_MILL, each later return had CSO_R2 as incomplete, and each earlier one had CSO_MILL so. Two spills 15 minutes apart had a 12/24 count of 2.
+
+**Cause.** The report built spills by name. Only the historian's configuration says which names share a meter.
+
+**Fix.** The report reads those names from it. Each name gets the part of the period up to its last reading, and its figures come from the readings of the whole meter. So the rule that consecutive periods add up also joins the 12/24 blocks.
+A name without a part has no row. A name that returns has one row for both its parts.
+
+**Rejected, by reasoning.** One row under the newest name would move reported spills to another outfall.
+
+**Cost.** `coverage_percent` is that of the name's own part. A report reads the historian's configuration.
+
+**What remains.** Names are not joined if an old one is still in the model or has had another meter, as after a swap: it is then another outfall's name too. An outfall without a meter has nothing that links its two names.
+
+**Test.** `test_each_name_of_a_renamed_outfall_has_its_own_time_and_one_12_24_sequence`, which fails on the programs of 210266ca. The tester's script exited 1 before and 0 after.

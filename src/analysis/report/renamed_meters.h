@@ -1,0 +1,23 @@
+// The meters whose outfall has had several names. Each name has a part of one meter's history.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "operations/deployment/deployment.h"
+#include "services/historian/meters/meter_ledger.h"
+
+namespace stormmesh {
+
+struct MeterName {
+  std::string node_key;  // See make_node_key.
+  std::vector<TotaliserId> totalisers;
+};
+
+// Oldest first. A name recurs after a rename was reverted.
+using RenamedMeter = std::vector<MeterName>;
+
+// Leaves out a meter if another outfall has, or has had, one of its names.
+std::vector<RenamedMeter> list_renamed_meters(const Deployment& deployment);
+
+}  // namespace stormmesh
