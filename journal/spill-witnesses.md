@@ -26,7 +26,7 @@ hold the alarm of the site's other outfall for good. Holding it while the level 
 its meter is independent. A gauge that drifts over the crest now pages `spill`. Without a crest, `spill` comes 30 s later. A site with several
 outfalls has one flag for all. The rim needs an `apply`.
 
-**Not fixed.** A power cut of a whole site for under 30 minutes, with an unchanged count, looks like a restart of its controller.
+A short power cut of a whole site has [an entry of its own](power-cut-reads-as-no-spill.md).
 
 **Tests.** `tests/deployment/test_spill_witnesses.py` on the real programs, and `tests/analysis/spill_witness_test.cpp`.
 

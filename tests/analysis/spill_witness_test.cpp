@@ -1,4 +1,6 @@
 // What a site says of an outfall whose meter, level or PLC has failed, against the true spills.
+#include <gtest/gtest-spi.h>
+
 #include <cstdlib>
 
 #include "analysis/metering_fixture.h"
@@ -53,6 +55,15 @@ TEST_F(SpillWitness, AStopOfThePlcThatEndsWithARestartIsUnknown) {
   expect_unknown(930, 1480);
   EXPECT_TRUE(ledger.has_unknown_volume);
   EXPECT_FALSE(ledger.state.has_failed);
+}
+
+// 10 minutes without power, in which the outfall spills and its meter does not count.
+TEST_F(SpillWitness, KnownBugWithoutAControlBlockAShortPowerCutIsExact) {
+  const Script count = make_steps({{0, kInitialLitres}});
+  run_boot(count, 930);
+  now_s += 600;
+  run_boot(count, 2000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(ledger.has_unknown_volume), "has_unknown_volume");
 }
 
 TEST_F(SpillWitness, AMissingLevelThatEndsWithARestartIsUnknown) {

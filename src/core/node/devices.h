@@ -43,6 +43,7 @@ class BootCounter {
 struct TimedSample {
   Sample sample;
   Instant sampled_at;  // No later than the moment at which the readings were taken.
+  std::optional<uint32_t> program_start_count{};  // Of the PLC, if its control block has been read.
 };
 
 class FieldIo {

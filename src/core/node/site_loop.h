@@ -8,6 +8,7 @@
 
 #include "core/controller/controller.h"
 #include "core/node/devices.h"
+#include "core/node/plc_start_store.h"
 #include "core/node/replica_batch.h"
 
 namespace stormmesh {
@@ -39,6 +40,7 @@ class SiteLoop final : private Platform {
   SiteLoop(const SiteConfig& config, Devices& devices, SampleFilter& filter, Arena& arena, BootState boot)
       : devices_(devices),
         epoch_(boot.epoch),
+        has_river_meter_(!config.meters.empty() && config.log.is_river_totaliser.any()),
         controller_(config, *this, filter, arena, read_time(), boot.epoch, boot.synced_key) {
     if (!boot.may_drive) {
       controller_.report_plc_defect();
@@ -147,8 +149,17 @@ class SiteLoop final : private Platform {
            !devices_.get_disk().read(static_cast<uint64_t>(failure.values[0]), std::span(bytes).first(size));
   }
   void poll_sample() {
-    if (const TimedSample* sample = devices_.get_field_io().read_sample()) {
-      handle_sample(sample->sample, sample->sampled_at);
+    const TimedSample* timed = devices_.get_field_io().read_sample();
+    if (timed == nullptr) {
+      return;
+    }
+    Sample sample = timed->sample;
+    const std::optional<uint32_t> start_count = timed->program_start_count;
+    const bool is_metered = has_river_meter_ && sample.has_readings;
+    sample.may_follow_stop |= is_metered && plc_starts_.detect_restart(devices_.get_disk(), start_count);
+    handle_sample(sample, timed->sampled_at);
+    if (is_metered && start_count && controller_.get_log().is_healthy()) {
+      plc_starts_.store_count(devices_.get_disk(), *start_count);
     }
   }
 
@@ -196,6 +207,8 @@ class SiteLoop final : private Platform {
   Devices& devices_;
   ReplicaBatch* batch_ = nullptr;  // Only while a queued replica write is served.
   uint32_t epoch_;
+  bool has_river_meter_;
+  PlcStartStore plc_starts_;
   RecordKey stored_synced_key_;
   int64_t last_sample_ms_ = 0;
   bool needs_higher_epoch_ = false;

@@ -383,6 +383,10 @@ const TimedSample& PlcIo::poll_sample(int64_t wall_ms) {
       decode_actuator(index);
     }
     decode_readings();
+    if (const PlcHeader header = has_plc_clock_ ? decode_control_registers<PlcHeader>(0) : PlcHeader{};
+        has_plc_clock_ && header.version == kControlBlockVersion) {
+      sample_.program_start_count = header.program_start_count;
+    }
     read_duration_ms_ = received_ms_ - start_ms;
     read_fault_ = refusal_;
   }

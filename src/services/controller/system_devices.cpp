@@ -60,7 +60,8 @@ class SystemBoot final : public BootDevices, private FieldIo {
     if (sample == nullptr) {
       return nullptr;
     }
-    sample_ = {sample->sample, start - std::max(Duration(0), io_start - sample->sampled_at)};
+    sample_ = *sample;
+    sample_.sampled_at = start - std::max(Duration(0), io_start - sample->sampled_at);
     return &sample_;
   }
   void send_command(const Command& command) override { io_.send_command(command); }
