@@ -20,7 +20,8 @@ groups:
               and on (job, site) max by (job, site) (stormmesh_site_reporting) == 0
               unless on (job, alarm, site) stormmesh_shelved_alarm)
           or (job:stormmesh_active_alarm:latched and on (job) up
-              unless on (job) stormmesh_phase{phase="running"} == 1)
+              unless on (job) stormmesh_phase{phase="running"} == 1
+              unless on (job, site) stormmesh_site_reporting)
 
       # A priority that rises pages again, and one that falls does not.
       - record: job:stormmesh_active_alarm:latched
@@ -65,6 +66,29 @@ groups:
         labels: {priority: high, recurrence: '{{ printf "%.0f" $value }}'}
         annotations:
           summary: another spill at {{ $labels.site }}, outfall {{ $labels.outfall }}
+
+      # A spill or a flood that no scrape has shown, as in an outage of the historian, of `watch` or of the radio,
+      # pages after its end. Its own alert counts as a scrape two minutes later, and so ends.
+      - record: job:stormmesh_raised_alarm:timestamp
+        expr: >
+          max by (job, alarm, site) (
+            timestamp(stormmesh_raised_alarm{alarm=~"spill|flood"})
+            or timestamp(stormmesh_shelved_alarm{alarm=~"spill|flood"})
+            or timestamp(ALERTS{alertname="StormmeshMissedAlarm"} offset 2m))
+
+      # The 10 s cover the age of the state that a scrape gets.
+      - alert: StormmeshMissedAlarm
+        expr: >
+          max without (instance) (stormmesh_returned_alarm_age_seconds)
+          unless on (job, alarm, site) (
+            max by (job, alarm, site) (
+              timestamp(stormmesh_returned_alarm_age_seconds) - stormmesh_returned_alarm_age_seconds) - 10
+            <= max_over_time(job:stormmesh_raised_alarm:timestamp[3d]))
+        labels: {priority: high}
+        annotations:
+          summary: >-
+            {{ $labels.alarm }} at {{ $labels.site }}{{ if $labels.outfall }}, outfall {{ $labels.outfall }}{{ end }}
+            began {{ humanizeDuration $value }} ago, and ended before it could page
 
       # The delay lets the historian attribute an alarm to its cause.
       - alert: StormmeshAlarm

@@ -216,7 +216,7 @@ def test_an_overflow_without_a_meter_has_an_alarm_a_duration_and_a_count(pilot, 
     spill, = list_level_spills()
     assert (spill["total_ml"], spill["has_unknown_volume"], spill["level_count_12_24"]) == (0, True, 1)
     assert "meter_fault" not in [alarm["alarm"] for alarm in read_state()["alarms"]]
-    assert 'outfall="CSO_R2"' not in fetch_dashboard("/metrics")
+    assert 'total{outfall="CSO_R2"' not in fetch_dashboard("/metrics")
 
 
 def test_a_meter_that_is_reset_or_reads_zero_for_a_while_loses_and_doubles_nothing(pilot):

@@ -81,6 +81,19 @@ def test_a_spill_pages_with_its_site_outfall_and_priority_and_resolves(running_p
     assert not pager.list_alerts("firing", priority="low")
 
 
+def test_a_spill_that_begins_and_ends_while_the_historian_is_down_pages(running_pilot, pager) -> None:
+    pilot, plc = running_pilot, running_pilot.plcs["R2"]
+    pilot.wait_for_reading("R2")
+    for name in ("watch", "historian"):
+        pilot.kill_program(name)
+    plc.start_spill(1000)
+    plc.wait_for_reads(200)
+    pilot.start_program("historian")
+    wait_until(lambda: pilot.query("SELECT 1 FROM records WHERE reason = 'stop'"))
+    start_watch(pilot)
+    assert pager.wait_for_alert("firing", alarm="spill", site="R2")["labels"]["outfall"] == "CSO_R2"
+
+
 def test_a_dead_gateway_is_one_alert_that_outlasts_a_dead_historian_and_a_dead_watch(running_pilot, pager):
     pilot = running_pilot
     wait_until(lambda: len(pilot.query("SELECT DISTINCT site FROM levels")) == 10)

@@ -5,6 +5,7 @@ import re
 import subprocess
 from pathlib import Path
 
+import pytest
 from deployment.conftest import ROOT
 
 DIRECTORY = ROOT / "packaging/prometheus"
@@ -30,8 +31,9 @@ def make_alarm(raised: str, instance: str = "a", **active_by_priority: str) -> l
               for priority, values in active_by_priority.items())]
 
 
-def assert_alerts(directory: Path, series: list[dict[str, str]], **expected_by_priority: str) -> None:
-    checks = [{"expr": f'count(ALERTS{{alertname="StormmeshAlarm",priority="{priority}"}})',
+def assert_alerts(directory: Path, series: list[dict[str, str]], alert_name: str = "StormmeshAlarm",
+                  **expected_by_priority: str) -> None:
+    checks = [{"expr": f'count(ALERTS{{alertname="{alert_name}",priority="{priority}"}})',
                "eval_time": f"{step}m",
                "exp_samples": [{"labels": "{}", "value": int(value)}] if value != "-" else []}
               for priority, values in expected_by_priority.items() for step, value in enumerate(values)]
@@ -75,6 +77,27 @@ def test_a_later_start_adds_no_alert_while_the_level_works(tmp_path: Path) -> No
     assert_alerts(tmp_path, make_spill("1111", "1133", "----"), high="1111")
 
 
+def make_returned_spill(raised: str, start_step: int, end_step: int,
+                        instance: str = "a") -> list[dict[str, str]]:
+    """The spill is listed as returned from `end_step` on."""
+    labels = {"alarm": "spill", "site": "R2", "outfall": "CSO"}
+    ages_s = [str(60 * (step - start_step)) if step >= end_step else "_" for step in range(len(raised))]
+    return [make_series("stormmesh_raised_alarm", raised, instance, **labels),
+            make_series("stormmesh_returned_alarm_age_seconds", "", instance, **labels)
+            | {"values": " ".join(ages_s)}]
+
+
+@pytest.mark.parametrize("raised, expected", [("----------", "-----11---"), ("1---------", "-----11---"),
+                                              ("--1-------", "----------")])
+def test_a_spill_that_no_scrape_has_shown_pages_once(tmp_path: Path, raised: str, expected: str) -> None:
+    assert_alerts(tmp_path, make_returned_spill(raised, 2, 5), "StormmeshMissedAlarm", high=expected)
+
+
+def test_a_spill_that_another_watch_has_shown_does_not_page_again(tmp_path: Path) -> None:
+    series = make_returned_spill("--------", 2, 5) + make_returned_spill("--11----", 2, 4, "b")
+    assert_alerts(tmp_path, series, "StormmeshMissedAlarm", high="--------")
+
+
 def test_a_rising_priority_adds_an_alert_and_resolves_none(tmp_path: Path) -> None:
     assert_alerts(tmp_path, make_target("111111") + make_alarm("11111-", medium="11--1-", high="--11--"),
                   medium="11111-", high="--111-")
@@ -92,6 +115,12 @@ def test_an_isolated_historian_neither_holds_nor_starts_an_alert(tmp_path: Path)
 
 def test_an_alert_lasts_while_no_historian_hears_its_site(tmp_path: Path) -> None:
     assert_alerts(tmp_path, make_target("11001") + make_alarm("11---", high="11---"), high="1111-")
+
+
+def test_an_alert_ends_while_a_historian_that_hears_its_site_is_catching_up(tmp_path: Path) -> None:
+    target = [make_series("up", "111111"), make_series("stormmesh_phase", "000000", phase="running"),
+              make_series("stormmesh_site_reporting", "101111", site="R2")]
+    assert_alerts(tmp_path, target + make_alarm("1---1-", high="1---1-"), high="11--1-")
 
 
 def test_shelving_ends_the_alert_of_a_site_that_does_not_report(tmp_path: Path) -> None:

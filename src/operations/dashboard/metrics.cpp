@@ -150,6 +150,20 @@ bool predates_boot(const AlarmOccurrence& occurrence, const LiveState& state) {
          !is_alarm_current(state.statuses[occurrence.site], occurrence.alarm);
 }
 
+// Empty unless the occurrence must page even after its end. Otherwise the real time since its start.
+std::optional<size_t> find_returned_age_s(const Alarm& alarm, const AlarmOccurrence& occurrence,
+                                          const LiveState& state) {
+  // stormmesh-rules.yml looks as far back for an alert of the occurrence.
+  constexpr double kMaxAgeS = 3 * 86'400;
+  // A start after the end is from a clock that has since been set back.
+  if (alarm.state != AlarmState::kReturned || occurrence.raised_ms > alarm.cleared_ms ||
+      get_alarm_priority(occurrence.alarm) != AlarmPriority::kHigh || state.clock_speed <= 0) {
+    return std::nullopt;
+  }
+  const double age_s = static_cast<double>(state.time_ms - occurrence.raised_ms) / 1000 / state.clock_speed;
+  return age_s >= 0 && age_s < kMaxAgeS ? std::optional(static_cast<size_t>(age_s)) : std::nullopt;
+}
+
 // A series names one alarm at one site, so no other site changes its labels but for the priority. An alert
 // starts with `active_alarm`, which omits consequences, and lasts as long as `raised_alarm`.
 std::string format_alarm_metrics(const LiveState& state, const City& city) {
@@ -164,6 +178,7 @@ std::string format_alarm_metrics(const LiveState& state, const City& city) {
   Series raised;
   Series shelved;
   Series spill_starts_s;
+  Series returned_ages_s;
   const auto add_raised_alarm = [&](std::string_view alarm, SiteIndex site) {
     for (const std::string& outfall : list_outfall_labels(alarm, site, outfalls, city).raised) {
       raised[format_outfall_labels(alarm, site, outfall)] = 1;
@@ -175,6 +190,9 @@ std::string format_alarm_metrics(const LiveState& state, const City& city) {
       const auto& [name, site, raised_ms] = occurrence;
       if (alarm.state == AlarmState::kShelved) {
         shelved[format_labels(name, site)] = 1;
+      } else if (const std::optional<size_t> age_s = find_returned_age_s(alarm, occurrence, state)) {
+        const std::string outfall = list_outfall_labels(name, site, outfalls, city).raised.back();
+        returned_ages_s[format_outfall_labels(name, site, outfall)] = *age_s;
       } else if (alarm.is_active() && !predates_boot(occurrence, state)) {
         add_raised_alarm(name, site);
         if (name == std::string_view(get_alarm_name(AlarmCode::kSpill))) {
@@ -202,6 +220,9 @@ std::string format_alarm_metrics(const LiveState& state, const City& city) {
          format_series("raised_alarm", "1 for each active alarm and each of its consequences.", raised) +
          format_series("shelved_alarm", "1 for each shelved alarm.", shelved) +
          format_series("spill_start_seconds", "When the site's active spill began.", spill_starts_s) +
+         format_series("returned_alarm_age_seconds",
+                       "The time since the start of each spill or flood that has ended unacknowledged.",
+                       returned_ages_s) +
          format_series("site_reporting", "Whether the historian has a current status of the site.",
                        reporting);
 }
