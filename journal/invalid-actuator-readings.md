@@ -24,4 +24,7 @@ An invalid target in the control block is now a defect of the PLC, under which l
 
 **Tests.** `tests/plc/invalid_reading_test.cpp`.
 
-**Cost.** `suspect_sensor` does not say which gauge has failed, so the dashboard doubts the site's level too. A status has no unknown position, and shows the last valid one.
+**Cost.** `suspect_sensor` does not say which gauge has failed, so the dashboard doubts the site's level too.
+
+**An invalid position in a status.** It showed the last valid one, also in `levels` and, with good quality, in SCADA. The byte now has the value 127, which is null in `levels`, the API and SCADA, and which `replay` skips.
+A historian of an earlier release shows 127%, so it must be upgraded first, as `restart` does. The test is `test_an_invalid_position_is_unknown_and_not_the_last_valid_one`, which fails on the programs of 210266ca.

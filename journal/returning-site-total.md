@@ -1,6 +1,6 @@
 # A returning site's total reads as exact before its outage's volume has arrived (TL12)
 
-**Status.** Partly fixed: after a boot or a failure of the PLC, but not after a radio outage. See [spill-witnesses](spill-witnesses.md).
+**Status.** Fixed. For a boot and a failure of the PLC, see [spill-witnesses](spill-witnesses.md).
 
 **Found by** a tester, at c8044460. Severity: low. Source paths are under `src/`.
 
@@ -12,3 +12,10 @@
 **Cause.** `is_meter_silent` (`services/historian/meters/spill_totals.cpp:19-26`) ends with the first status. Nothing compares that status's last key with the stored log (`operations/dashboard/live_state.cpp:63`).
 
 **Script.** `tests/known_bugs/scripts/returning_site_total_reads_exact.py`
+
+**Fix for a radio outage.** A status row keeps the end of its site's last outage. The total is a lower bound until the store has a reading from that time, less the usual 2 minutes of delay, since a log arrives in order.
+Comparing the stored log with the status's last key was rejected, by reasoning: in a storm only one status in 30 minutes has that key.
+
+**Cost.** After any outage, a dry outfall's total is a lower bound for up to 13 minutes. An outage that nobody has reported yet cannot mark a total.
+
+**Test.** `StatusOutage.P3ATotalIsNotExactUntilTheVolumeOfARadioOutageHasArrived`, for the site without a radio and the one behind it.

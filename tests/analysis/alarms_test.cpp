@@ -53,6 +53,17 @@ class AlarmsTest : public testing::Test {
   LiveState state_{.phase = RunPhase::kRunning};
 };
 
+TEST_F(AlarmsTest, AReplicaThatFailedInItsGatewaysOutageIsNoAlarmUnlessItStaysFailed) {
+  state_.store_alarms = {{StoreAlarmKind::kReplicaFailed, 0, 300'000}};
+  state_.statuses[0].returned_ms = 900'000;
+  state_.time_ms = 1'140'000;
+  EXPECT_THAT(list_states(), IsEmpty());
+  state_.time_ms = 1'500'000;
+  EXPECT_THAT(list_states(), ElementsAre(AlarmState::kUnacknowledged));
+  state_.store_alarms[0].cleared_ms = 1'140'000;
+  EXPECT_THAT(list_states(), IsEmpty());
+}
+
 TEST_F(AlarmsTest, ADeadTrunkIsOneAlarmWithItsConsequences) {
   state_.statuses[9].mode = state_.statuses[2].mode = OperatingMode::kFallback;
   set_outage(10, 12, Reachability::kDown);

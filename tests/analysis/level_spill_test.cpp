@@ -1,4 +1,6 @@
 // P3: an outfall without a meter, from its site's level to the table of spills.
+#include <gtest/gtest-spi.h>
+
 #include "analysis/metering_fixture.h"
 
 namespace stormmesh::test {
@@ -32,6 +34,14 @@ TEST_F(LevelSpill, DryWeatherWithSpikesIsAMeasuredZero) {
   expect_result(0, 0, false);
   EXPECT_FALSE(ledger.has_unknown_volume);
   EXPECT_EQ(spill_alarm_s, 0);
+}
+
+// The water stays at 1 m. A true rise gives the same samples.
+TEST_F(LevelSpill, KnownBugAGaugeThatDriftsOverTheCrestShowsASpill) {
+  depth_script = [](double time_s) { return 1 + time_s / 10'000; };
+  run_boot(12'000);
+  const size_t spill_count = find_spills().spills.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(spill_count, 0), "spill_count");
 }
 
 TEST_F(LevelSpill, NoiseAtARimDoesNotSplitTheSpill) {

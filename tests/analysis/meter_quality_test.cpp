@@ -1,4 +1,6 @@
 // P3: a meter's id, its device's fault bit and its reset counter, from the register to the table of spills.
+#include <gtest/gtest-spi.h>
+
 #include "analysis/metering_fixture.h"
 
 namespace stormmesh::test {
@@ -48,6 +50,18 @@ TEST_F(MeterQualityTest, AFirstResetThatASpillMakesUpForInAShortOutageIsMarked) 
   expect_result(5, 1, false);
   expect_suspect(20);
   expect_unknown(300, 600);
+}
+
+// 5 m3 spill, the meter is reset in a restart, and 25 m3 follow. A spill of 20 m3 gives the same samples.
+TEST_F(Metering, KnownBugWithoutAResetCounterAResetThatASpillMakesUpForIsExact) {
+  point.offset = 0;
+  const Script script = make_steps({{0, 0}, {100, 5000}, {310, 0}, {320, 25'000}});
+  depth_script = make_steps({{0, 1.7}});
+  run_boot(script, 300);
+  now_s = 400;
+  run_boot(script, 900);
+  const bool is_total_true = ledger.has_unknown_volume || ledger.total_ml == 30'000'000;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_total_true), "is_total_true");
 }
 
 TEST_F(MeterQualityTest, AResetThatReturnsToTheSameCountIsMarked) {

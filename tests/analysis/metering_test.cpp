@@ -1,4 +1,6 @@
 // P3: from a meter's register, through the site's logger and the historian's ledger, to the table of spills.
+#include <gtest/gtest-spi.h>
+
 #include "analysis/metering_fixture.h"
 #include "services/historian/meters/spill_totals.h"
 
@@ -303,6 +305,26 @@ TEST_F(Metering, ASlowMetersFlowCountsFromOneLitrePerSecond) {
           << update_s << ", " << flow_lps;
     }
   }
+}
+
+TEST_F(Metering, KnownBugASimulatedRunDoesNotCountAFlowUnderOneLitrePerSecond) {
+  run_boot([](double time_s) { return kInitialLitres + 0.8 * count_spill_seconds(time_s); }, 3000);
+  const int count_12_24 = find_spills().spills.at(0).count_12_24;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_12_24, 1), "count_12_24");
+}
+
+TEST_F(Metering, APauseOfDaysBeforeTheStopDoesNotLengthenASpill) {
+  constexpr int64_t kPauseS = 3 * 86'400;
+  point.refresh_s = 300;
+  point.max_flow_m3s = 4;
+  run_boot(
+      [&](double time_s) {
+        now_s += time_s == 2520 ? kPauseS : 0;
+        return kInitialLitres + 20 * count_spill_seconds(time_s);
+      },
+      kPauseS + 3600);
+  expect_one_spill(600, 1800, 10);
+  EXPECT_EQ(find_spills().spills.at(0).count_12_24, 1);
 }
 
 TEST_F(Metering, AnOutageBetweenTwoDryReadingsReducesTheCoverage) {

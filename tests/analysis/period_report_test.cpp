@@ -8,6 +8,7 @@
 #include "analysis/report/spill_summary.h"
 #include "common/files.h"
 #include "core/protocol/rain_log.h"
+#include "operations/dashboard/recent_rain.h"
 #include "platform/support/input_error.h"
 #include "services/historian/integrity/log_verification.h"
 #include "store/read_counter.h"
@@ -388,6 +389,22 @@ TEST_F(PeriodReport, AGaugeIsNoPartOfAPeriodBeforeItsFirstRecordOrAfterItsRemova
   EXPECT_EQ(count_gauges({kHourMs + kMinuteMs, kHourMs + 2 * kMinuteMs}, {}), 1);
   EXPECT_EQ(count_gauges({11 * kHourMs, 12 * kHourMs}, {0}), 1);
   EXPECT_EQ(count_gauges({11 * kHourMs, 12 * kHourMs}, {}), 0);
+}
+
+TEST_F(PeriodReport, TheLastHoursRainIsDatedByTheClockOfItsOwnBoot) {
+  for (const bool is_measured : {true, false}) {
+    reboot_with_lead(kDayMs, is_measured);
+    log_until(now_ms + 10 * kMinuteMs, 0, 1000);
+    log_until(now_ms + 2 * kHourMs);
+    log_until(now_ms + 2 * kMinuteMs, 0, 200);
+    reboot_with_lead(0, true);
+    log_until(now_ms + kMinuteMs, 0, 200);
+    commit_log();
+    const HistorianReader reader(store.location);
+    const RecentRain rain = read_recent_rain(reader, 0, {}, now_ms);
+    EXPECT_EQ(rain.last_hour_um, is_measured ? 600 : 200);
+    EXPECT_TRUE(rain.has_lost_tips);
+  }
 }
 
 TEST_F(PeriodReport, AMonthReadsASmallPartOfTenYears) {

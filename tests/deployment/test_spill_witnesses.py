@@ -59,6 +59,38 @@ def test_a_stopped_plc_pages_and_its_time_stays_unknown(
     assert mode == "mesh" or not plc.written_addresses
 
 
+@pytest.mark.parametrize("mode", ["shadow", "mesh"])
+def test_a_short_power_cut_of_the_whole_site_is_unknown_and_a_restart_of_the_controller_is_not(
+        pilot: Pilot, mode: str) -> None:
+    def restart_controller(has_power_cut: bool) -> int:
+        """Returns whether the first reading of the new boot is a lower bound."""
+        pilot.kill_program("R2")
+        plc.program.program_start_count += has_power_cut
+        pilot.start_program("R2")
+        pilot.wait_for_reading("R2")
+        return pilot.query("SELECT is_lower_bound FROM records WHERE kind = 'overflow' "
+                           "ORDER BY epoch DESC, sequence LIMIT 1")[0][0]
+
+    plc = start_site(pilot, mode=mode)
+    assert [restart_controller(has_power_cut) for has_power_cut in (True, False)] == [1, 0]
+    assert read_return(pilot)["complete"] == "false"
+
+
+def test_an_invalid_position_is_unknown_and_not_the_last_valid_one(
+        pilot: Pilot, fetch_dashboard: Fetch) -> None:
+    def read_positions() -> list[list[int | None]]:
+        sites = json.loads(fetch_dashboard("/api/state"))["sites"]
+        return [site["position_percents"] for site in sites if "position_percents" in site]
+
+    plc = start_site(pilot, mode="shadow")
+    wait_until(lambda: read_positions() == [[100]])
+    plc.gates[0].move = lambda *_: None
+    plc.gates[0].position = 65.535
+    wait_until(lambda: read_priority(fetch_dashboard, "suspect_sensor"))
+    assert read_positions() == [[None]]
+    assert pilot.query("SELECT position FROM levels ORDER BY time_ms DESC LIMIT 1") == [(None,)]
+
+
 def test_a_count_that_stands_still_without_a_level_is_unknown_and_pages(
         pilot: Pilot, fetch_dashboard: Fetch) -> None:
     plc = start_site(pilot)

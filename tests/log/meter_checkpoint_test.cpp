@@ -1,6 +1,7 @@
 // P3: a replay from a checkpoint gives the volumes of a replay of the whole log, and reads no older record.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "common/files.h"
 #include "log/test_gateway.h"
@@ -99,6 +100,14 @@ class MeterCheckpoints : public testing::TestWithParam<uint64_t> {
     }
   }
 
+  // Returns whether the old site has booted after the move.
+  bool log_random_history(uint64_t seed);
+
+  int64_t read_total_ml() const {
+    const auto ledgers = HistorianReader(stores[0].get_path()).read_ledgers();
+    return ledgers[0][0].total_ml + ledgers[1][0].total_ml;
+  }
+
   std::array<Store, 2> stores{Store(true), Store(false)};
   std::array<RecordKey, 2> keys{};
   std::array<std::vector<Record>, 2> batches;
@@ -155,8 +164,8 @@ TEST_F(MeterCheckpoints, ADamagedCheckpointIsSkipped) {
 }
 
 // With falls, wrong values, boots, a move with an overlap, late records and restarts of the historian.
-TEST_P(MeterCheckpoints, GiveTheResultsOfWholeLogs) {
-  Random random(GetParam());
+bool MeterCheckpoints::log_random_history(uint64_t seed) {
+  Random random(seed);
   const int64_t move_ms = random.draw_index(120) * kDayMs;
   const int64_t old_site_end_ms = move_ms + (static_cast<int64_t>(random.draw_index(20)) - 5) * kDayMs;
   const double fault_probability = random.draw_bool(0.5) ? 0.01 : 0.1;
@@ -199,12 +208,48 @@ TEST_P(MeterCheckpoints, GiveTheResultsOfWholeLogs) {
   commit_batches();
   const auto ledgers = HistorianReader(stores[0].get_path()).read_ledgers();
   EXPECT_LE(ledgers[0][0].total_ml + ledgers[1][0].total_ml, water_ml);
-  // The first interval of such a boot starts at the other site's last reading, which keeps changing.
-  if (!has_outdated_boot) {
+  return has_outdated_boot;
+}
+
+TEST_P(MeterCheckpoints, GiveTheResultsOfWholeLogs) {
+  if (const bool has_outdated_boot = log_random_history(GetParam()); !has_outdated_boot) {
     EXPECT_THAT(stores[0].read_results(), testing::ElementsAreArray(stores[1].read_results()));
   }
   Database database(stores[0].get_path(), StoreAccess::kReadOnly);
   EXPECT_GE(query_integer(database, "SELECT count(*) FROM meter_checkpoints"), 12);
+}
+
+// The first interval of such a boot starts at the other site's last reading, which keeps changing.
+TEST_F(MeterCheckpoints, KnownBugABootOfTheOldSiteAfterAMoveGivesOtherResultsThanWholeLogs) {
+  ASSERT_TRUE(log_random_history(3));
+  const bool are_equal = stores[0].read_results() == stores[1].read_results();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(are_equal), "are_equal");
+}
+
+// Both sites read the same 3 litres.
+TEST_F(MeterCheckpoints, KnownBugAnOverlapIsBookedTwiceIfTheClocksDifferByOverADay) {
+  for (const SiteIndex site : {0, 1}) {
+    now_ms = site * 2 * kDayMs;
+    log_boot(site);
+    for (count_ml = 0; count_ml <= 3000; count_ml += 1000) {
+      now_ms += 60'000;
+      log_reading(site);
+    }
+  }
+  commit_batches();
+  const int64_t total_ml = read_total_ml();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(total_ml, 3000), "total_ml");
+}
+
+TEST_F(MeterCheckpoints, KnownBugWaterBetweenTheReadingsOfTwoSitesLeavesTheTotal) {
+  log_boot(0);
+  log_days(1, 1000);
+  count_ml += 1000;
+  log_boot(1);
+  log_reading(1);
+  commit_batches();
+  const int64_t total_ml = read_total_ml();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(total_ml, count_ml), "total_ml");
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, MeterCheckpoints, testing::Range<uint64_t>(0, 8));

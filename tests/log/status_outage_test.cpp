@@ -6,6 +6,7 @@
 
 #include "core/protocol/status_frame.h"
 #include "log/test_network.h"
+#include "services/historian/meters/spill_totals.h"
 #include "services/historian/store/status_rows.h"
 
 namespace stormmesh::test {
@@ -75,6 +76,47 @@ TEST(StatusOutage, ACrashInDryWeatherShowsWithinEightMinutes) {
     network.run_for(480);
     EXPECT_EQ(read_status(network, site).reachability, Reachability::kDown);
   }
+}
+
+TEST(StatusOutage, P3ATotalIsNotExactUntilTheVolumeOfARadioOutageHasArrived) {
+  TestNetwork network(make_chain_plan(4));
+  network.run_for(3600);
+  network.sites[2].is_cut_off = true;
+  network.run_for(600);
+  for (const int64_t spill_ml : {1000, 0}) {
+    network.sites[2].spill_ml = network.sites[3].spill_ml = spill_ml;
+    network.run_for(1800);
+  }
+  network.sites[2].is_cut_off = false;
+  std::array<bool, 4> are_exact{};
+  for (int elapsed_s = 0; elapsed_s < 1800; elapsed_s += 5) {
+    network.run_for(5);
+    network.historian->commit(network.get_historian_ms());
+    const HistorianReader reader(network.get_database_path());
+    for (const SpillTotal& total : list_spill_totals(reader.read_catalogue(), reader.read_ledgers(),
+                                                     reader.read_statuses(), network.get_historian_ms())) {
+      const SiteIndex site = total.newest.site;
+      are_exact[site] = total.is_current() && !total.awaits_backlog;
+      ASSERT_TRUE(!are_exact[site] || total.total_ml == network.sites[site].total_ml)
+          << site << ", " << elapsed_s;
+    }
+  }
+  EXPECT_THAT(are_exact, testing::Each(true));
+}
+
+TEST(ExpectedFailure, ACrashAtRestShowsWithinEightMinutes) {
+  TestNetwork network(make_chain_plan(4));
+  network.run_for(1800);
+  for (TestSite& site : network.sites) {
+    site.uplink->set_resting(true);
+  }
+  network.run_for(1820);
+  network.sites[3].stop();
+  network.run_for(480);
+  const Reachability reachability = read_status(network, 3).reachability;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reachability, Reachability::kDown), "reachability");
+  network.run_for(19 * 60 - 480);
+  EXPECT_EQ(read_status(network, 3).reachability, Reachability::kDown);
 }
 
 TEST(StatusOutage, AlarmsThatBeginAndEndBehindADeadRelayAreListed) {

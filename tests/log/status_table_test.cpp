@@ -72,6 +72,18 @@ TEST_P(StatusTableTest, AResentStatusFromBeforeAClockWasSetBackFreezesNothing) {
   }
 }
 
+TEST_P(StatusTableTest, NoAlarmEndsInTheFutureAfterTheHistoriansClockIsSetBack) {
+  add_status(kSite, 0, 200, 1, kHighLevel);
+  table->add_meter_step(1000 * now_s, kSite, 1000 * now_s);
+  now_s += 1000;
+  add_status(kSite, 0, 200, 1);
+  now_s -= GetParam();
+  table->follow_clock(1000 * now_s, -1000 * GetParam());
+  EXPECT_THAT(read_status().cleared_alarms,
+              testing::AllOf(testing::SizeIs(2), testing::Each(testing::Field(&ClearedAlarm::cleared_ms,
+                                                                              testing::Le(1000 * now_s)))));
+}
+
 TEST_P(StatusTableTest, AStatusOfAnUnseenEpochHoldsOnlyUntilTheNext) {
   add_status(kSite, 0, 200, 2);
   add_status(kSite, GetParam(), 100);

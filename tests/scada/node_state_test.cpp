@@ -228,6 +228,14 @@ TEST(RebirthRequest, NoTruncatedOrDamagedPayloadIsReadPastItsEnd) {
   }
 }
 
+TEST_F(NodeStateTest, ASiteIsStaleAfterAnOutageUntilItsNextStatus) {
+  state_.statuses[5].returned_ms = 1'200'000;
+  EXPECT_EQ(read_metric(5, "Level").second, Quality::kStale);
+  EXPECT_EQ(read_metric(kNoSite, "Reachability/S5").first, MetricValue(std::string("unknown")));
+  state_.statuses[5].time_ms = 1'190'000;
+  EXPECT_EQ(read_metric(5, "Level").second, Quality::kGood);
+}
+
 // Every read of its store blocks until `resumption` is set.
 class FrozenSource final : public WatchSource {
  public:

@@ -163,7 +163,8 @@ def test_births_that_take_longer_than_two_keep_alives_arrive_in_one_session(
     """A birth has over 1,000 bytes, so they take over 15 s on this link."""
     birth_byte_count = 1000 * SITE_COUNT
     bytes_per_s = birth_byte_count / 15
-    assert run_program("commission", city_directory / "scenario.toml", "--out", pilot.deployment).returncode == 0
+    result = run_program("commission", city_directory / "scenario.toml", "--out", pilot.deployment)
+    assert result.returncode == 0, result.stderr
     with socket.socket() as listener, socket.create_connection((HOST, broker.port)) as upstream:
         listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1024)
         listener.bind((HOST, 0))

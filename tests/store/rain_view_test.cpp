@@ -11,6 +11,20 @@ class RainView : public StoreFixture {};
 
 STORMMESH_TEST_BOTH_STORES(RainView);
 
+TEST_P(RainView, BothViewsCorrectTheDateOfAWrongClock) {
+  Record record = make_rain_reading_record(1'260'000, RainCoverage::kPartial, 0, 0);
+  record.key = {1, 2};
+  store.send_record(1, {{1, 1}, 1'200'000, RecordKind::kBoot});
+  store.send_record(1, record);
+  store.send_record(1, {{2, 1}, 90'000, RecordKind::kBoot, 0, 0, 0, pack_key({1, 2})});
+  store.commit();
+  Database database(store.location, StoreAccess::kReadWrite);
+  Statement(database, "INSERT INTO clock_steps VALUES(?, ?, ?, ?, ?)").run_with_checksum(1, 1, 0, 1'200'000);
+  EXPECT_EQ(query_integer(database, "SELECT corrected_time_ms FROM rain"), 60'000);
+  EXPECT_EQ(query_integer(database, "SELECT max(corrected_time_ms) FROM records WHERE epoch = 1"), 60'000);
+  EXPECT_EQ(query_integer(database, "SELECT corrected_time_ms FROM records WHERE epoch = 2"), 90'000);
+}
+
 TEST_P(RainView, TakesStepsOnlyWithinOneBoot) {
   const auto send_rain = [&](RecordKey key, RainCoverage coverage, int64_t counted_um, int64_t reading_um) {
     Record record = make_rain_reading_record(600'000 * key.epoch + 60'000 * key.sequence, coverage,

@@ -432,7 +432,7 @@ export interface SiteStatus {
   sampled_s?: number;
   depth_mm?: number;
   backlog_count?: number;
-  position_percents?: number[];
+  position_percents?: (number | null)[];
   are_left_to_model?: boolean[];
   alarms?: string[];
   /** The permit's state in the newest record that has arrived, and that record's time. */
@@ -517,7 +517,7 @@ export interface SiteHistory extends EventColumns {
     time_s: number[];
     /** Null while the sensor is suspect. */
     depth_mm: (number | null)[];
-    position_percents: number[][];
+    position_percents: (number | null)[][];
   };
 }
 

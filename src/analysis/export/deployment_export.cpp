@@ -37,7 +37,7 @@ std::vector<fs::path> export_deployment_csv(const Deployment& deployment, TimeRa
         // A status is authentic, but a faulty site may report more actuators than it has.
         if (row.actuator_index && index < site.actuators.size()) {
           links.append_row("{},{},{}", time, escape_csv_field(site.actuators[index]),
-                           row.position_percent / 1e2);
+                           row.position_percent ? fmt::to_string(*row.position_percent / 1e2) : "");
         }
       },
       period);

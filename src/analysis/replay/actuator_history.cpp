@@ -73,8 +73,10 @@ class LogReader {
       }
     }
     for (const LevelRow& row : levels) {
-      add_position(row.actuator_index.value_or(INT64_MAX),
-                   {row.time_ms, static_cast<float>(row.position_percent) / 100, true});
+      if (row.position_percent) {
+        add_position(row.actuator_index.value_or(INT64_MAX),
+                     {row.time_ms, static_cast<float>(*row.position_percent) / 100, true});
+      }
     }
   }
 

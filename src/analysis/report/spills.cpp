@@ -219,8 +219,10 @@ class SpillBuilder {
                      is_undated ? time_ms - start_ms - kSamplePeriod.count() : skipped_ms, is_undated});
     }
     if (is_stop && is_open_) {
-      outfall_.spills.back().end_ms = std::max(outfall_.spills.back().start_ms, stop_ms);
-      discharges_.back().end_ms = std::max(discharges_.back().start_ms, stop_ms);
+      // After a long pause, a record's age cannot date a stop back to the last reading with a volume.
+      const int64_t last_count_ms = std::min(stop_ms, discharges_.back().end_ms);
+      outfall_.spills.back().end_ms = std::max(outfall_.spills.back().start_ms, last_count_ms);
+      discharges_.back().end_ms = std::max(discharges_.back().start_ms, last_count_ms);
     }
     has_stopped_ |= get_phase(reading) == SpillPhase::kStop;
     is_open_ = is_open_ && is_spilling(reading);

@@ -56,6 +56,8 @@ struct UploadProgress {
 
 // The site has rejected its level reading, but has no alarm for the sensor yet.
 inline constexpr uint32_t kUnknownDepthMm = UINT32_MAX;
+// An actuator's feedback gives no valid position.
+inline constexpr uint8_t kUnknownPositionPercent = 127;
 
 struct Status {
   uint32_t depth_mm = 0;  // Or kUnknownDepthMm.

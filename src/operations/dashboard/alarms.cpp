@@ -14,6 +14,10 @@ namespace {
 // An alarm that covers this many occurrences ranks one priority higher than its rule.
 constexpr size_t kWidespreadOccurrenceCount = 20;
 
+// From a gateway's return until `replica_failed` clears: a request's timeout of 1 minute, a round of the
+// replicas of 5, and the store's next check.
+constexpr int64_t kReplicaRecoveryMs = 420'000;
+
 struct AlarmRule {
   std::string_view name;
   AlarmPriority priority;
@@ -276,7 +280,9 @@ void append_store_alarms(const LiveState& state, const ActionIndex& actions, std
     const AlarmOccurrence occurrence{std::string(get_store_alarm_name(kind)), site, raised_ms};
     // The gateway's own alarm says more.
     const bool is_explained =
-        kind == StoreAlarmKind::kReplicaFailed && find_outage_name(state.statuses.at(site));
+        kind == StoreAlarmKind::kReplicaFailed &&
+        (find_outage_name(state.statuses.at(site)) ||
+         state.statuses[site].returned_ms > cleared_ms.value_or(state.time_ms) - kReplicaRecoveryMs);
     if (is_explained || (cleared_ms && actions.covers(occurrence)) ||
         actions.find_action(AlarmActionKind::kShelve, occurrence) != nullptr) {
       continue;

@@ -1,5 +1,7 @@
 #include "operations/dashboard/live_orders.h"
 
+#include <cmath>
+
 #include <optional>
 #include <utility>
 
@@ -13,6 +15,7 @@ namespace {
 std::optional<bool> is_pump_running(const StoredOrder& order, const SiteStatus& status, const City& city) {
   const Link& link = city.model.links[city.sites.at(order.site).actuators.at(order.actuator_index).link];
   const bool is_known = link.kind == LinkKind::kPump && order.actuator_index < status.positions.size() &&
+                        !std::isnan(status.positions[order.actuator_index]) &&
                         (status.time_ms.value_or(0) + status.clock_lead_ms >= order.acknowledged_ms ||
                          has_alarm(status, AlarmCode::kStuckActuator));
   return is_known ? std::optional(status.positions[order.actuator_index] > kMaxStoppedPosition)

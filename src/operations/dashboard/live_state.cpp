@@ -64,7 +64,7 @@ void append_spill(const SpillTotal& total, uint32_t node, bool is_spilling, bool
     return;
   }
   // The page itself marks the totals of a site that has not caught up.
-  const bool lacks_volume = !total.is_current() &&
+  const bool lacks_volume = (!total.is_current() || total.awaits_backlog) &&
                             (total.is_river ? total.has_reading || expects_reading : total.total_ml > 0) &&
                             state.statuses[site].catch_up_stage == CatchUpStage::kComplete;
   const bool has_unknown_volume =

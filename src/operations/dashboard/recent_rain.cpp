@@ -1,22 +1,49 @@
 #include "operations/dashboard/recent_rain.h"
 
+#include <algorithm>
 #include <array>
+#include <map>
 
 #include "core/protocol/rain_log.h"
 #include "operations/page/site_mode.h"
+#include "services/historian/store/clock_step_table.h"
 
 namespace stormmesh {
 namespace {
 
 constexpr int64_t kWindowMs = 3'600'000;
 
-// The site's rain records after `start_ms` on its own clock, and at least one before if there is any.
-std::vector<StoredRecord> read_rain_records(const HistorianReader& reader, SiteIndex site, int64_t start_ms) {
+// Dates `records` by the lead of their own boot. Removes those up to the last one that is then later than a
+// record of the next boot, since its boot's clock was ahead by an unknown amount.
+void correct_dates(const HistorianReader& reader, const SiteStatus& status,
+                   std::vector<StoredRecord>& records) {
+  std::map<uint32_t, int64_t> leads_ms{{status.epoch, status.clock_lead_ms}};
+  for (auto& [site, record, volume_ml] : records) {
+    if (!leads_ms.contains(record.key.epoch)) {
+      const int64_t default_ms = record.key.epoch > status.epoch ? status.clock_lead_ms : 0;
+      leads_ms[record.key.epoch] =
+          read_clock_lead_ms(reader.get_database(), site, record.key.epoch).value_or(default_ms);
+    }
+    record.time_ms -= leads_ms[record.key.epoch];
+  }
+  const auto last_misdated =
+      std::adjacent_find(records.rbegin(), records.rend(), [](const auto& later, const auto& earlier) {
+        return earlier.record.time_ms > later.record.time_ms + kMinClockStepMs;
+      });
+  if (last_misdated != records.rend()) {
+    records.erase(records.begin(), std::next(last_misdated).base());
+  }
+}
+
+// The site's rain records after `start_ms`, and at least one before if there is any, with their true dates.
+std::vector<StoredRecord> read_rain_records(const HistorianReader& reader, SiteIndex site,
+                                            const SiteStatus& status, int64_t start_ms) {
   // An hour has 60 records, and one for each boot. In dry weather the first query is enough.
   constexpr size_t kMaxCount = 192;
   for (size_t count = 3;; count *= 4) {
     std::vector<StoredRecord> records =
         reader.read_newest_records(site, count, std::array{RecordKind::kRain});
+    correct_dates(reader, status, records);
     if (records.size() < count || records.front().record.time_ms <= start_ms || count >= kMaxCount) {
       return records;
     }
@@ -34,11 +61,11 @@ const char* get_gauge_state_name(const SiteStatus& status) {
 
 RecentRain read_recent_rain(const HistorianReader& reader, SiteIndex site, const SiteStatus& status,
                             int64_t now_ms) {
-  const int64_t start_ms = now_ms + status.clock_lead_ms - kWindowMs;
+  const int64_t start_ms = now_ms - kWindowMs;
   RecentRain rain{.site = site};
   std::optional<Record> previous;
   int64_t last_reading_ms = kNeverMs;
-  for (const StoredRecord& stored : read_rain_records(reader, site, start_ms)) {
+  for (const StoredRecord& stored : read_rain_records(reader, site, status, start_ms)) {
     const Record& record = stored.record;
     if (record.time_ms > start_ms) {
       const bool has_previous = previous && previous->key.epoch == record.key.epoch;
@@ -46,7 +73,7 @@ RecentRain read_recent_rain(const HistorianReader& reader, SiteIndex site, const
       rain.last_hour_um += has_previous && is_in_window ? record.amount - previous->amount : 0;
       rain.has_lost_tips |= !has_previous || RainCoverage{record.detail} != RainCoverage::kComplete;
     }
-    rain.logged_ms = record.time_ms - status.clock_lead_ms;
+    rain.logged_ms = record.time_ms;
     last_reading_ms =
         RainCoverage{record.detail} == RainCoverage::kNoReading ? last_reading_ms : record.time_ms;
     previous = record;

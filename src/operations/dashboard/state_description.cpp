@@ -19,6 +19,10 @@ constexpr int64_t kStatusHistoryMs = 6 * int64_t{3'600'000};
 constexpr std::array kStageNames{"unknown", "reporting", "orders_known"};
 constexpr std::array kAlarmStateNames{"unacknowledged", "acknowledged", "returned", "shelved"};
 
+PageJson describe_position(float position) {
+  return std::isnan(position) ? PageJson() : PageJson(std::lround(100 * position));
+}
+
 PageJson describe_status(const SiteStatus& status) {
   PageJson json{{"mode", get_displayed_mode(status)}};
   if (status.last_received_ms) {
@@ -33,7 +37,7 @@ PageJson describe_status(const SiteStatus& status) {
       json["depth_mm"] = std::lround(1000 * status.depth_m);
     }
     for (const float position : status.positions) {
-      json["position_percents"].push_back(std::lround(100 * position));
+      json["position_percents"].push_back(describe_position(position));
     }
   }
   for (size_t index = 0; status.left_to_model_bits >> index != 0; ++index) {
@@ -153,8 +157,7 @@ PageJson describe_site_history(const HistorianReader& reader, const City& city, 
   PageJson positions = PageJson::array();
   for (size_t index = 0; index < city.sites[site].actuators.size(); ++index) {
     positions.push_back(describe_each(samples, [=](const StatusSample& sample) {
-      return index < sample.positions.size() ? PageJson(std::lround(100 * sample.positions[index]))
-                                             : PageJson();
+      return index < sample.positions.size() ? describe_position(sample.positions[index]) : PageJson();
     }));
   }
   PageJson gap_indices = PageJson::array();

@@ -68,8 +68,9 @@ void append_readings(const Site& site, const SiteStatus& status, const City& cit
   for (size_t index = 0; index < site.actuators.size(); ++index) {
     append_reading(
         fmt::format("Actuators/{}/Position", escape_name(city.model.links[site.actuators[index].link].name)),
-        index < status.positions.size() ? std::optional(std::round(100.0 * status.positions[index]))
-                                        : std::nullopt,
+        index < status.positions.size() && !std::isnan(status.positions[index])
+            ? std::optional(std::round(100.0 * status.positions[index]))
+            : std::nullopt,
         false, "%");
   }
   metrics.push_back(make_metric(

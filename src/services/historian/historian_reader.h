@@ -80,6 +80,7 @@ struct SiteStatus {
   int64_t clock_lead_ms = 0;  // The site's own date of the sample, as its records have it, less `time_ms`.
   Reachability reachability = Reachability::kReachable;
   std::optional<int64_t> unreachable_since_ms;  // Constant during one outage.
+  std::optional<int64_t> returned_ms;           // The end of the last one.
   std::vector<SiteIndex> witnesses;   // kDown: the neighbours that report it. The historian polls gateways.
   SiteIndex blocking_site = kNoSite;  // kCutOff: the kDown site on its route.
   std::optional<int64_t> backlog_since_ms;   // Set while `backlog_count` is high enough for an alarm.

@@ -105,7 +105,7 @@ export class LiveAssetDetails {
         ? createDiv("", createElement("strong", {}, "unknown"), `; the suspect sensor last read ${level}`)
         : createReading(level);
     const positions = this.selection.assets.listActuators(site).map(({ name }, actuator) => {
-      const percent = status.position_percents?.[actuator];
+      const percent = status.position_percents?.[actuator] ?? undefined;
       const note = createNote(this.explainPosition(site, actuator, percent));
       const label = status.are_left_to_model?.[actuator] ? `${name}, left to the model` : name;
       return [label, createReading(percent === undefined ? undefined : `${percent}%`, note)];
@@ -224,7 +224,9 @@ export class LiveAssetDetails {
     this.charts.showSite(site, {
       timesS: insertGaps(statuses.time_s, (index) => statuses.time_s[index] - 1),
       depthsMm: insertGaps(statuses.depth_mm.map((depthMm) => depthMm ?? NaN)),
-      positionPercents: statuses.position_percents.map((percents) => insertGaps(percents)),
+      positionPercents: statuses.position_percents.map((percents) =>
+        insertGaps(percents.map((percent) => percent ?? NaN)),
+      ),
       hasPoints: true,
       endS: this.state.time_s + this.state.stalled_s,
     });

@@ -39,7 +39,8 @@ Status make_status(const Sample& sample, SiteCondition condition) {
   Status status{std::isnan(sample.depth_m) ? kUnknownDepthMm : round_into(sample.depth_m * 1000, 1e6F),
                 condition};
   for (const ActuatorReading& actuator : sample.actuators) {
-    status.position_percents[status.actuator_count++] = round_into(actuator.position * 100, 100);
+    status.position_percents[status.actuator_count++] =
+        actuator.has_valid_position ? round_into(actuator.position * 100, 100) : kUnknownPositionPercent;
   }
   return status;
 }
@@ -89,7 +90,7 @@ void StatusReporter::schedule_progress(int64_t now_ms) {
 bool StatusReporter::has_new_run_state(const Sample& sample) const {
   for (size_t index = 0; index < sample.actuators.size(); ++index) {
     const ActuatorReading& reading = sample.actuators[index];
-    if (reading.is_locked_out && (pump_bits_ >> index & 1U) != 0 &&
+    if (reading.is_locked_out && reading.has_valid_position && (pump_bits_ >> index & 1U) != 0 &&
         (reading.position > kMaxStoppedPosition) !=
             (static_cast<float>(position_percents_[index]) > 100 * kMaxStoppedPosition)) {
       return true;

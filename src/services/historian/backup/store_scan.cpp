@@ -88,7 +88,7 @@ TableScan scan_tables(Database& database) {
       hour = scan.level_digests.try_emplace(start_ms).first;
     }
     add_to_digest(hour->second, row.time_ms, row.site, row.actuator_index.value_or(-1),
-                  row.depth_mm.value_or(INT64_MIN), row.position_percent);
+                  row.depth_mm.value_or(INT64_MIN), row.position_percent.value_or(0));
   };
   bool has_damaged_level = false;
   scan_level_rows(database, {}, add_level, [&] { has_damaged_level = true; });

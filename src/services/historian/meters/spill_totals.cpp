@@ -149,6 +149,11 @@ std::vector<SpillTotal> list_spill_totals(const Catalogue& catalogue,
     total.is_silent =
         site.is_retired || lacks_boot_reading(total.newest) ||
         is_meter_silent(statuses[total.newest.site], get_ledger(total.newest), total.is_river, now_ms);
+    // A log arrives in order, and few statuses say where it ends.
+    const SiteStatus& status = statuses[total.newest.site];
+    const int64_t read_ms = get_ledger(total.newest).state.time_ms - status.clock_lead_ms;
+    total.awaits_backlog = total.is_river && total.has_reading && !status.is_complete &&
+                           status.returned_ms > read_ms + kReportingDelayMs;
     total.totalisers = std::move(group);
     totals.push_back(std::move(total));
   }

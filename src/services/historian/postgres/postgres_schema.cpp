@@ -117,7 +117,9 @@ SELECT sites.label AS site, epoch, sequence, time_ms, kinds.name AS kind,
            (record_rows.site_id, epoch, sequence, 'records')) AS INTEGER) AS is_verified,
        CAST(kinds.name IS DISTINCT FROM 'gap' AND
        NOT EXISTS (SELECT * FROM replicated_keys AS replicated WHERE replicated.site_id = sites.site_id
-                   AND (last_epoch, last_sequence) >= (epoch, sequence)) AS INTEGER) AS is_provisional
+                   AND (last_epoch, last_sequence) >= (epoch, sequence)) AS INTEGER) AS is_provisional,
+       time_ms - coalesce((SELECT step_ms FROM clock_steps AS steps WHERE steps.site_id = sites.site_id
+                           AND steps.epoch = record_rows.epoch AND previous_epoch = 0), 0) AS corrected_time_ms
 FROM record_rows
 JOIN sites USING (site_id)
 LEFT JOIN kinds USING (kind_id)
@@ -132,7 +134,9 @@ SELECT sites.label AS site,
        (amount - coalesce(lag(amount) OVER boot, 0)) / 1000::FLOAT8 AS rain_mm, details.name AS coverage,
        CASE WHEN details.name != 'no_reading' THEN round(value::FLOAT8 * 1000) / 1000 END AS counter_mm,
        CAST(NOT EXISTS (SELECT * FROM replicated_keys AS replicated WHERE replicated.site_id = sites.site_id
-                   AND (last_epoch, last_sequence) >= (epoch, sequence)) AS INTEGER) AS is_provisional
+                   AND (last_epoch, last_sequence) >= (epoch, sequence)) AS INTEGER) AS is_provisional,
+       time_ms - coalesce((SELECT step_ms FROM clock_steps AS steps WHERE steps.site_id = sites.site_id
+                           AND steps.epoch = record_rows.epoch AND previous_epoch = 0), 0) AS corrected_time_ms
 FROM record_rows
 JOIN sites USING (site_id)
 JOIN kinds USING (kind_id)

@@ -92,7 +92,9 @@ SELECT sites.name AS site, epoch, first_sequence + row_id - first_row_id AS sequ
            (runs.site_id, epoch, first_sequence + row_id - first_row_id, 'records')) AS is_verified,
        kinds.name IS NOT 'gap' AND
        NOT EXISTS (SELECT * FROM replicated_keys AS replicated WHERE replicated.site_id = sites.site_id
-                   AND (last_epoch, last_sequence) >= (epoch, first_sequence + row_id - first_row_id)) AS is_provisional
+                   AND (last_epoch, last_sequence) >= (epoch, first_sequence + row_id - first_row_id)) AS is_provisional,
+       time_ms - coalesce((SELECT step_ms FROM clock_steps AS steps WHERE steps.site_id = sites.site_id
+                           AND steps.epoch = runs.epoch AND previous_epoch = 0), 0) AS corrected_time_ms
 FROM sites
 CROSS JOIN runs ON runs.site_id = sites.site_id
 CROSS JOIN record_rows ON row_id >= first_row_id AND row_id < first_row_id + row_count
@@ -107,7 +109,9 @@ SELECT sites.name AS site,
        (amount - lag(amount, 1, 0) OVER boot) / 1000.0 AS rain_mm, details.name AS coverage,
        CASE WHEN details.name != 'no_reading' THEN round(value, 3) END AS counter_mm,
        NOT EXISTS (SELECT * FROM replicated_keys AS replicated WHERE replicated.site_id = sites.site_id
-                   AND (last_epoch, last_sequence) >= (epoch, first_sequence + row_id - first_row_id)) AS is_provisional
+                   AND (last_epoch, last_sequence) >= (epoch, first_sequence + row_id - first_row_id)) AS is_provisional,
+       time_ms - coalesce((SELECT step_ms FROM clock_steps AS steps WHERE steps.site_id = sites.site_id
+                           AND steps.epoch = runs.epoch AND previous_epoch = 0), 0) AS corrected_time_ms
 FROM sites
 CROSS JOIN runs ON runs.site_id = sites.site_id
 CROSS JOIN record_rows ON row_id >= first_row_id AND row_id < first_row_id + row_count

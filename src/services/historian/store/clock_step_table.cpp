@@ -78,6 +78,16 @@ std::vector<ClockStep> read_clock_steps(Database& database) {
   return steps;
 }
 
+std::optional<int64_t> read_clock_lead_ms(Database& database, SiteIndex site, uint32_t epoch) {
+  std::optional<int64_t> lead_ms;
+  Statement query(database,
+                  "SELECT step_ms FROM clock_steps WHERE site_id = ? AND epoch = ? AND previous_epoch = ?");
+  for (query.bind(site, epoch, kHistorianClock); query.step();) {
+    lead_ms = query.get(0);
+  }
+  return lead_ms;
+}
+
 void clear_leads_of_historian_step(Database& database, int64_t step_ms) {
   if (std::abs(step_ms) < kMinClockStepMs) {
     return;

@@ -25,6 +25,8 @@ struct ClockStep {
 
 // By site and epoch.
 std::vector<ClockStep> read_clock_steps(Database& database);
+// Empty unless the historian has measured that boot.
+std::optional<int64_t> read_clock_lead_ms(Database& database, SiteIndex site, uint32_t epoch);
 // For a step of the historian's own clock by `step_ms`. Clears the lead of each site's last measured boot
 // that would now agree with that clock, whether or not the boot still runs. Call outside a transaction.
 void clear_leads_of_historian_step(Database& database, int64_t step_ms);

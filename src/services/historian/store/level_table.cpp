@@ -30,8 +30,7 @@ constexpr const char* kIsNewReading =
 // Calls `use_parameters` with the values of ?1 to ?6.
 void pass_parameters(const LevelRow& row, const auto& use_parameters) {
   use_parameters(row.site, row.time_ms, row.actuator_index.value_or(kNoActuator), row.depth_mm,
-                 row.actuator_index ? std::optional(row.position_percent) : std::nullopt,
-                 row.time_ms / 1000 * 1000);
+                 row.actuator_index ? row.position_percent : std::nullopt, row.time_ms / 1000 * 1000);
 }
 
 bool has_levels(Database& database) {
@@ -48,7 +47,9 @@ void scan_status_history(Database& database, const LevelVisitor& visit, int64_t 
       }
       for (size_t index = 0; index < sample.positions.size(); ++index) {
         row.actuator_index = index;
-        row.position_percent = std::lround(sample.positions[index] * 100);
+        const float position = sample.positions[index];
+        row.position_percent =
+            std::isnan(position) ? std::nullopt : std::optional(std::lround(100 * position));
         visit(row);
       }
     }
@@ -82,7 +83,9 @@ void LevelTable::insert_status(SiteIndex site, int64_t time_ms, const Status& st
     insert_row({site, time_ms, depth_mm});
   }
   for (int64_t index = 0; index < status.actuator_count; ++index) {
-    insert_row({site, time_ms, depth_mm, index, status.position_percents[index]});
+    const int64_t percent = status.position_percents[index];
+    insert_row({site, time_ms, depth_mm, index,
+                percent == kUnknownPositionPercent ? std::nullopt : std::optional(percent)});
   }
 }
 
@@ -162,7 +165,7 @@ void scan_level_rows(Database& database, TimeRange period,
         visit({static_cast<SiteIndex>(row.get_integer(0)), previous_ms,
                row.is_null(3) ? std::nullopt : std::optional(row.get_integer(3)),
                actuator_index == kNoActuator ? std::nullopt : std::optional(actuator_index),
-               row.get_integer(4)},
+               row.is_null(4) ? std::nullopt : std::optional(row.get_integer(4))},
               checksum != kNoChecksum);
       });
 }

@@ -18,7 +18,7 @@ struct LevelRow {
   int64_t time_ms = 0;
   std::optional<int64_t> depth_mm;  // Empty while the sensor is suspect.
   std::optional<int64_t> actuator_index;
-  int64_t position_percent = 0;  // Of that actuator.
+  std::optional<int64_t> position_percent{};  // Of that actuator, unless it is unknown.
 
   bool operator==(const LevelRow&) const = default;
 };

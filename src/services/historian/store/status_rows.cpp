@@ -13,13 +13,14 @@ namespace {
 
 // Starts a block of version 2. A block of version 1 starts with a varint, which never has this form.
 constexpr std::array<uint8_t, 3> kBlockHeader{0x80, 0, 2};
-constexpr size_t kMaxRowSize = 800 + kMaxStatusEntrySize;
+constexpr size_t kMaxRowSize = 810 + kMaxStatusEntrySize;
 // In a row's list of alarms. Another number is that of a raised AlarmCode, from 1.
 constexpr uint8_t kClearedAlarmNumber = 255;
 // Added to an AlarmCode for its StatusRow::logged_start_ms, from schema version 5 on.
 constexpr uint8_t kFirstLoggedStartNumber = 128;
 constexpr uint8_t kClockLeadNumber = 254;  // Likewise from that version on.
 constexpr uint8_t kClockLagNumber = 253;   // A negative lead, from version 6 on.
+constexpr uint8_t kReturnNumber = 252;     // StatusRow::returned_ms, from version 8 on.
 // A sample is stored under the time of its commit. A site's clock may be this far ahead of the historian's.
 constexpr int64_t kMaxClockLeadMs = 600'000;
 
@@ -77,6 +78,10 @@ void write_row(WireWriter& writer, const StatusRow& row) {
     writer.write(row.clock_lead_ms > 0 ? kClockLeadNumber : kClockLagNumber);
     write_time(writer, std::abs(row.clock_lead_ms));
   }
+  if (row.returned_ms) {
+    writer.write(kReturnNumber);
+    write_time(writer, row.returned_ms);
+  }
   for (const auto& [alarm, raised_ms, cleared_ms] : row.cleared_alarms) {
     writer.write(kClearedAlarmNumber);
     writer.write<uint8_t>(alarm.size());
@@ -103,6 +108,10 @@ void read_row_alarm(WireReader& reader, uint8_t number, StatusRow& row) {
   }
   if (number == kClockLeadNumber || number == kClockLagNumber) {
     row.clock_lead_ms = read_time(reader).value_or(0) * (number == kClockLeadNumber ? 1 : -1);
+    return;
+  }
+  if (number == kReturnNumber) {
+    row.returned_ms = read_time(reader);
     return;
   }
   if (number >= kFirstLoggedStartNumber && number < kFirstLoggedStartNumber + kAlarmCodeCount) {
@@ -186,7 +195,7 @@ StatusSample make_sample(int64_t time_ms, const Status& status) {
   StatusSample sample{time_ms,
                       status.depth_mm == kUnknownDepthMm ? NAN : static_cast<float>(status.depth_mm) / 1000};
   for (const uint8_t percent : std::span(status.position_percents).first(status.actuator_count)) {
-    sample.positions.push_back(static_cast<float>(percent) / 100);
+    sample.positions.push_back(percent == kUnknownPositionPercent ? NAN : static_cast<float>(percent) / 100);
   }
   sample.is_fast = status.condition.is_storm;
   sample.has_suspect_depth = has_suspect_depth(status);
@@ -243,6 +252,7 @@ SiteStatus describe_status_row(const StatusRow& row) {
                   .backlog_since_ms = row.backlog_since_ms,
                   .cleared_alarms = row.cleared_alarms,
                   .catch_up_stage = row.catch_up_stage};
+  site.returned_ms = row.returned_ms;
   if (row.reachability != Reachability::kReachable) {
     site.unreachable_since_ms = row.unreachable_since_ms;
   }

@@ -30,6 +30,7 @@ struct StatusRow {
   bool is_complete = false;
   Reachability reachability = Reachability::kReachable;
   int64_t unreachable_since_ms = 0;
+  std::optional<int64_t> returned_ms;  // The end of its last outage.
   int64_t reported_ms = 0;    // Of the newest LivenessReport about the site, on the historian's clock.
   SiteIndex cause = kNoSite;  // The witness of kDown, or the site that makes it kCutOff.
   bool is_damaged = false;    // Its block could not be read. Not stored.

@@ -4,6 +4,8 @@
 #include <cstdlib>
 #include <utility>
 
+#include "core/protocol/meter_config.h"
+
 namespace stormmesh {
 namespace {
 
@@ -27,6 +29,17 @@ bool follows_outage(const StatusRow& row, const Status& status, int64_t sampled_
          sampled_ms - row.sampled_ms.value_or(sampled_ms) >= 2 * kFastStatusPeriodMs;
 }
 
+// An end in the future would hide every occurrence until then, and keep a `meter_fault` raised. That alarm
+// alone is stored before its end. The start stays, since acknowledgements name it.
+void correct_future_end(int64_t boot_ms, int64_t step_ms, ClearedAlarm& cleared) {
+  const bool may_be_held =
+      cleared.alarm == get_alarm_name(AlarmCode::kMeterFault) && cleared.raised_ms <= boot_ms;
+  if (cleared.cleared_ms > boot_ms) {
+    cleared.cleared_ms = std::clamp<int64_t>(cleared.cleared_ms + std::min<int64_t>(step_ms, 0), 0,
+                                             boot_ms + (may_be_held ? kMeterAlarmHoldMs : 0));
+  }
+}
+
 }  // namespace
 
 StatusTable::StatusTable(Database& database, const Catalogue& catalogue)
@@ -42,6 +55,12 @@ void StatusTable::follow_clock(int64_t boot_ms, int64_t step_ms) {
     row.reported_ms = std::clamp<int64_t>(row.reported_ms + step_ms, 0, boot_ms);
     if (row.last_received_ms) {
       row.last_received_ms = std::clamp<int64_t>(*row.last_received_ms + step_ms, 0, boot_ms);
+    }
+    if (row.returned_ms) {
+      row.returned_ms = std::clamp<int64_t>(*row.returned_ms + step_ms, 0, boot_ms);
+    }
+    for (ClearedAlarm& cleared : row.cleared_alarms) {
+      correct_future_end(boot_ms, step_ms, cleared);
     }
   }
 }
@@ -135,6 +154,7 @@ void StatusTable::set_reachability(SiteIndex site, Reachability reachability, in
     add_cleared_alarm(row, {row.reachability == Reachability::kDown ? "down" : "silent",
                             row.unreachable_since_ms, time_ms});
   }
+  row.returned_ms = reachability == Reachability::kReachable ? std::optional(time_ms) : row.returned_ms;
   row.reachability = reachability;
   row.cause = cause;
 }
