@@ -66,6 +66,21 @@ TEST_F(SpillWitness, KnownBugWithoutAControlBlockAShortPowerCutIsExact) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(ledger.has_unknown_volume), "has_unknown_volume");
 }
 
+TEST_F(SpillWitness, ATotalIsNotExactWhileOnlyStatusesArrive) {
+  run_boot(make_steps({{0, kInitialLitres}}), 1000);
+  const auto read_total = [&](AlarmCode code, int64_t raised_ms) {
+    SiteStatus status;
+    status.alarm_raised_ms[static_cast<size_t>(code)] = raised_ms;
+    return list_spill_totals({{"R2", {}, {{"CSO", true}}}}, std::array{std::vector{ledger}}, {&status, 1},
+                             1'500'000)
+        .at(0);
+  };
+  EXPECT_FALSE(read_total(AlarmCode::kLogFailure, 1'200'000).is_current());
+  EXPECT_TRUE(read_total(AlarmCode::kLogFailure, 600'000).is_current());
+  EXPECT_TRUE(read_total(AlarmCode::kSpill, 1'200'000).awaits_backlog);
+  EXPECT_FALSE(read_total(AlarmCode::kSpill, 600'000).awaits_backlog);
+}
+
 TEST_F(SpillWitness, AMissingLevelThatEndsWithARestartIsUnknown) {
   const Script count = make_steps({{0, kInitialLitres}});
   depth_script = make_steps({{0, 1}, {930, NAN}, {2380, 1}});

@@ -15,12 +15,27 @@
 namespace stormmesh {
 namespace {
 
+// Of the last occurrence, whether or not it has cleared.
+std::optional<int64_t> find_raised_ms(const SiteStatus& status, AlarmCode code) {
+  const auto cleared = std::ranges::find(status.cleared_alarms, get_alarm_name(code), &ClearedAlarm::alarm);
+  return std::max(status.alarm_raised_ms[static_cast<size_t>(code)],
+                  cleared != status.cleared_alarms.end() ? std::optional(cleared->raised_ms) : std::nullopt);
+}
+
 // A status ends an outage before the reading arrives that has the outage's volume.
 bool awaits_reading(const SiteStatus& status, const MeterState& meter) {
-  const auto failure =
-      std::ranges::find(status.cleared_alarms, get_alarm_name(AlarmCode::kPlcFailure), &ClearedAlarm::alarm);
-  return status.epoch > meter.epoch || (failure != status.cleared_alarms.end() &&
-                                        failure->raised_ms > meter.time_ms - status.clock_lead_ms);
+  const int64_t read_ms = meter.time_ms - status.clock_lead_ms;
+  return status.epoch > meter.epoch || find_raised_ms(status, AlarmCode::kPlcFailure) > read_ms ||
+         find_raised_ms(status, AlarmCode::kLogFailure) > read_ms;
+}
+
+// Whether statuses have shown a spill of which no reading has arrived, as behind a relay with a failed disk.
+bool lacks_reported_spill(const SiteStatus& status, std::span<const MeterLedger> ledgers, int64_t now_ms) {
+  const int64_t raised_ms = find_raised_ms(status, AlarmCode::kSpill).value_or(now_ms);
+  return now_ms > raised_ms + kReportingDelayMs &&
+         std::ranges::all_of(ledgers, [&](const MeterLedger& ledger) {
+           return ledger.state.time_ms - status.clock_lead_ms < raised_ms - kReportingDelayMs;
+         });
 }
 
 // Only a river's meter has readings while it is dry.
@@ -153,7 +168,8 @@ std::vector<SpillTotal> list_spill_totals(const Catalogue& catalogue,
     const SiteStatus& status = statuses[total.newest.site];
     const int64_t read_ms = get_ledger(total.newest).state.time_ms - status.clock_lead_ms;
     total.awaits_backlog = total.is_river && total.has_reading && !status.is_complete &&
-                           status.returned_ms > read_ms + kReportingDelayMs;
+                           (status.returned_ms > read_ms + kReportingDelayMs ||
+                            lacks_reported_spill(status, ledgers[total.newest.site], now_ms));
     total.totalisers = std::move(group);
     totals.push_back(std::move(total));
   }

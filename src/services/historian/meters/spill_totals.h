@@ -42,7 +42,7 @@ struct SpillTotal {
   bool is_behind = false;           // The historian may once have had more of the records.
   bool is_retired = false;          // The site of `newest` is.
   bool is_silent = false;           // A spill since the latest reading might not have been reported.
-  bool awaits_backlog = false;      // Readings from its site's last outage may still be on their way.
+  bool awaits_backlog = false;      // Readings of its site's last outage or spill may still be on their way.
   bool is_former_class = false;     // The node has since changed between river outfall and street.
   bool has_ended = false;           // That holds, and its site books no more to this class.
 
