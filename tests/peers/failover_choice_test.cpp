@@ -62,6 +62,18 @@ TEST(StoreSelectorTest, AClockThatIsAheadDoesNotOutrankAStoresHealth) {
   }
 }
 
+TEST(StoreSelectorTest, OnlyALiveReaderLeavesAStoreThatIsCutOffForOneThatIsCatchingUp) {
+  const StoreHealth cut_off{.status_times_ms = {600'000, 600'000}};
+  StoreHealth catching_up{.is_catching_up = true, .status_times_ms = {800'000, 800'000}};
+  const auto select_index = [&](StoreUse use) {
+    return select_best_store(std::array{std::optional(cut_off), std::optional(catching_up)}, 0, 1, use);
+  };
+  EXPECT_EQ(select_index(StoreUse::kLiveState), 1);
+  EXPECT_EQ(select_index(StoreUse::kHistory), 0);
+  catching_up.status_times_ms = {0, 0};
+  EXPECT_EQ(select_index(StoreUse::kLiveState), 0);
+}
+
 TEST(StoreSelectorTest, AReaderPrefersTheClockWithWhichTheSitesAgree) {
   const StoreHealth right{.heartbeat_ms = 900'000, .agreeing_clock_count = 9};
   const StoreHealth ahead{.heartbeat_ms = 8'100'000, .agreeing_clock_count = 1};

@@ -301,7 +301,7 @@ TEST_P(PeerCopyTest, AnAnswerWhoseKeyIsDamagedEndsNoPass) {
   Database database(locations[0], StoreAccess::kReadWrite);
   PeerRowCopier rows;
   rows.restart_pass(now_ms, 1, database);
-  while (const std::optional<RowRequest> request = rows.take_due_request(now_ms, 1)) {
+  while (const std::optional<RowRequest> request = rows.take_due_request(1)) {
     rows.handle_answer(
         1, *request,
         {.last_key = request->table_name == "level_rows" ? request->last_key : std::vector<int64_t>()});
@@ -451,6 +451,24 @@ TEST_P(PeerCopyTest, LevelsAreCopiedFarFasterThanACityMakesThemDespiteLoss) {
   Database database(locations[1], StoreAccess::kReadOnly);
   EXPECT_EQ(query_integer(database, "SELECT count(*) FROM level_rows"), kLevelCount);
   EXPECT_EQ(query_integer(database, "SELECT is_catching_up FROM heartbeat"), 0);
+}
+
+TEST_P(PeerCopyTest, APassEndsAlthoughEachSlowAnswerHasNewLevels) {
+  start_with_levels(100);
+  Database database(locations[0], StoreAccess::kReadWrite);
+  // Each way takes 2 s, and every second has a level.
+  for (int second = 1; second <= 180; ++second) {
+    now_ms += 1000;
+    Statement(database, "INSERT INTO level_rows VALUES(1, ?, -1, 300, NULL, 0)").run(now_ms - 1000);
+    deliver_datagrams(second % 2 == 0 ? datagrams.size() : 0);
+    for (std::optional<Historian>& historian : historians) {
+      historian.value().commit(now_ms);
+      if (second % 10 == 0) {
+        historian.value().handle_tick(now_ms);
+      }
+    }
+  }
+  EXPECT_EQ(query_store(1, "SELECT is_catching_up FROM heartbeat"), 0);
 }
 
 TEST_P(PeerCopyTest, ARefillThatASilentPeerInterruptsIsCatchingUpAcrossBoots) {

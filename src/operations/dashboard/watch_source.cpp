@@ -15,7 +15,7 @@ class DeploymentSource final : public WatchSource {
       : deployment_(directory),
         city_(load_deployed_city(deployment_)),
         config_times_(read_config_times()),
-        selector_(std::make_unique<StoreSelector>(deployment_)) {}
+        selector_(std::make_unique<StoreSelector>(deployment_, StoreUse::kLiveState)) {}
 
   const City& get_city() const override { return city_; }
   std::filesystem::path get_directory() const override { return deployment_.get_directory(); }
@@ -29,7 +29,7 @@ class DeploymentSource final : public WatchSource {
   StoreLocation get_store_location() const override {
     const std::lock_guard lock(store_mutex_);
     if (ConfigTimes times = read_config_times(); times != config_times_) {
-      selector_ = std::make_unique<StoreSelector>(deployment_);
+      selector_ = std::make_unique<StoreSelector>(deployment_, StoreUse::kLiveState);
       config_times_ = std::move(times);
     }
     return selector_->select_location();

@@ -69,7 +69,7 @@ bool has_older_heartbeat(const StoreHealth& store, const StoreHealth& other, dou
 
 // The heartbeats are on different clocks, so between running historians they only break a tie.
 size_t select_best_store(std::span<const std::optional<StoreHealth>> stores, size_t current_index,
-                         double clock_speed) {
+                         double clock_speed, StoreUse use) {
   const auto compute_rank = [&](size_t index) {
     const std::optional<StoreHealth>& store = stores[index];
     bool is_older = false;
@@ -85,8 +85,10 @@ size_t select_best_store(std::span<const std::optional<StoreHealth>> stores, siz
       }
     }
     const bool has_stopped = store && !store->is_advancing;
-    return std::tuple(!store, has_stopped, has_stopped && is_older, store && store->is_catching_up,
-                      is_cut_off, missed_count, has_wrong_clock, is_older, index != current_index);
+    const bool is_live = use == StoreUse::kLiveState;
+    return std::tuple(!store, has_stopped, has_stopped && is_older, is_live && is_cut_off,
+                      store && store->is_catching_up, is_cut_off, missed_count, has_wrong_clock, is_older,
+                      index != current_index);
   };
   size_t best_index = 0;
   for (size_t index = 1; index < stores.size(); ++index) {
@@ -95,10 +97,11 @@ size_t select_best_store(std::span<const std::optional<StoreHealth>> stores, siz
   return best_index;
 }
 
-StoreSelector::StoreSelector(const Deployment& deployment)
+StoreSelector::StoreSelector(const Deployment& deployment, StoreUse use)
     : historian_indices_(deployment.list_historian_indices()),
       deployment_id_(deployment.get_record().deployment_id),
       clock_speed_(deployment.get_record().calendar.clock_speed),
+      use_(use),
       stores_(historian_indices_.size()),
       change_times_(historian_indices_.size()),
       has_advanced_(historian_indices_.size()) {
@@ -151,7 +154,7 @@ size_t StoreSelector::select_store_index() {
       store->is_advancing = std::chrono::steady_clock::now() < change_times_[index] + kCommitTimeout;
     }
   }
-  return current_index_ = select_best_store(stores_, current_index_, clock_speed_);
+  return current_index_ = select_best_store(stores_, current_index_, clock_speed_, use_);
 }
 
 size_t StoreSelector::select_historian_index() { return historian_indices_[select_store_index()]; }

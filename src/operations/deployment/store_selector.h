@@ -26,17 +26,22 @@ struct StoreHealth {
   size_t agreeing_clock_count = 0;  // Of the sites whose clocks agree with its historian's.
 };
 
+enum class StoreUse : uint8_t {
+  kHistory,    // A store that is cut off is better than one that is catching up.
+  kLiveState,  // The opposite.
+};
+
 // The index of the best of `stores`, which are empty if unreadable. That is `current_index` unless another is
 // better.
 size_t select_best_store(std::span<const std::optional<StoreHealth>> stores, size_t current_index,
-                         double clock_speed);
+                         double clock_speed, StoreUse use = StoreUse::kHistory);
 
 // With several historians it reads each store once a second, on a thread of its own, so that a silent server
 // holds up no reader. Thread-safe.
 class StoreSelector {
  public:
   // Waits briefly for the first readings, and for later ones if the heartbeats differ.
-  explicit StoreSelector(const Deployment& deployment);
+  explicit StoreSelector(const Deployment& deployment, StoreUse use = StoreUse::kHistory);
 
   size_t select_historian_index();
   StoreLocation select_location();
@@ -50,6 +55,7 @@ class StoreSelector {
   std::vector<StoreLocation> locations_;
   uint32_t deployment_id_;
   double clock_speed_;
+  StoreUse use_;
   std::mutex mutex_;  // Guards the next five.
   std::vector<std::optional<StoreHealth>> stores_;
   std::vector<std::chrono::steady_clock::time_point> change_times_;  // Of each heartbeat.

@@ -23,6 +23,7 @@ constexpr size_t kMaxRowRequestCount = 384;
 constexpr size_t kMaxBufferedAnswerCount = 16'384;
 // Orders wait for records, so rows get one request in this many while both are due.
 constexpr size_t kRowTurnPeriod = 4;
+// After this long in one table, a pass returns to the first.
 constexpr int64_t kMaxRowPassMs = 60'000;
 // Two clocks within 1,000 ppm each diverge by one part in this many.
 constexpr int64_t kDriftDivisor = 500;
@@ -195,7 +196,9 @@ void PeerCopier::handle_answer(int64_t now_ms, size_t historian_index, const Rec
 void PeerCopier::handle_answer(int64_t now_ms, size_t historian_index, const RowAnswer& answer) {
   Peer* peer = find_peer(historian_index);
   if (const std::optional request = take_answered_request<RowRequest>(now_ms, peer, answer.id)) {
-    rows_.handle_answer(peer->index, *request, answer);
+    if (rows_.handle_answer(peer->index, *request, answer)) {
+      peer->row_pass_ms = now_ms;
+    }
     peer->has_sent_rows |= !rows_.has_open_pass(peer->index);
     peer->has_current_rows |= !rows_.has_open_pass(peer->index);
     send_due_requests(now_ms, *peer);
@@ -266,9 +269,9 @@ std::optional<PeerMessage> PeerCopier::make_record_request(Peer& peer) {
   return std::nullopt;
 }
 
-std::optional<PeerMessage> PeerCopier::make_row_request(int64_t now_ms, const Peer& peer) {
+std::optional<PeerMessage> PeerCopier::make_row_request(const Peer& peer) {
   std::optional<RowRequest> request =
-      row_request_count_ < kMaxRowRequestCount ? rows_.take_due_request(now_ms, peer.index) : std::nullopt;
+      row_request_count_ < kMaxRowRequestCount ? rows_.take_due_request(peer.index) : std::nullopt;
   if (!request) {
     return std::nullopt;
   }
@@ -282,10 +285,9 @@ void PeerCopier::send_due_requests(int64_t now_ms, Peer& peer) {
   while (true) {
     if (!peer.window.has_unsent_request()) {
       const bool is_row_turn = peer.request_count % kRowTurnPeriod == 0;
-      std::optional<PeerMessage> request =
-          is_row_turn ? make_row_request(now_ms, peer) : make_record_request(peer);
+      std::optional<PeerMessage> request = is_row_turn ? make_row_request(peer) : make_record_request(peer);
       if (!request) {
-        request = is_row_turn ? make_record_request(peer) : make_row_request(now_ms, peer);
+        request = is_row_turn ? make_record_request(peer) : make_row_request(peer);
       }
       if (request) {
         ++peer.request_count;

@@ -95,7 +95,7 @@ class PeerCopier {
     size_t request_count = 0;            // Of records and rows, which take turns.
     std::deque<SiteIndex> queued_sites;  // They differ, and await their turn.
     std::list<SiteIndex> copying_sites;  // In the order in which their open copies began.
-    int64_t row_pass_ms = 0;             // When the pass over the tables last returned to the first.
+    int64_t row_pass_ms = 0;             // When the pass reached its present table.
     bool has_sent_rows = false;          // A pass over its tables has ended since this boot.
     bool has_current_rows = false;       // One has ended since PeerRowCopier::restart_peer too.
     bool was_catching_up = true;         // At some time since then.
@@ -128,7 +128,7 @@ class PeerCopier {
   void cancel_copy(SiteIndex site);
   void add_received_items(int64_t now_ms, SiteIndex site);
   std::optional<PeerMessage> make_record_request(Peer& peer);
-  std::optional<PeerMessage> make_row_request(int64_t now_ms, const Peer& peer);
+  std::optional<PeerMessage> make_row_request(const Peer& peer);
   void send_due_requests(int64_t now_ms, Peer& peer);
 
   const Catalogue& catalogue_;

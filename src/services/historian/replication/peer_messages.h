@@ -103,9 +103,10 @@ struct RowAnswer {
   PeerRequestId id;
   std::vector<int64_t> last_key;  // Of the last row that was read. Empty if there was none.
   std::vector<uint8_t> rows;
+  bool has_last_row = false;  // Of the request's range.
 
   static void transfer_fields(auto& archive, auto& self) {
-    transfer_values(archive, self.id, self.last_key, self.rows);
+    transfer_values(archive, self.id, self.last_key, self.rows, self.has_last_row);
   }
 };
 

@@ -191,8 +191,9 @@ std::optional<RowAnswer> answer_row_request(Database& database, const RowRequest
   RowAnswer answer{request.id, {}, std::vector<uint8_t>(kMaxPeerContentSize)};
   WireWriter writer(answer.rows);
   size_t size = 0;
+  int row_count = 0;
   std::vector<int64_t> previous_key;  // The last that differs from `answer.last_key`.
-  for (std::vector<int64_t> key(key_column_count); query->step();) {
+  for (std::vector<int64_t> key(key_column_count); query->step(); ++row_count) {
     if (const std::vector row = read_values(*query, key_column_count, table.columns.size());
         !is_damaged(table, row)) {
       std::ranges::for_each(row, std::bind_front(write_value, std::ref(writer)));
@@ -213,6 +214,7 @@ std::optional<RowAnswer> answer_row_request(Database& database, const RowRequest
     size = writer.get_size();
   }
   answer.rows.resize(size);
+  answer.has_last_row = writer.is_valid() && row_count < kMaxRowCount;
   return answer;
 }
 
@@ -254,6 +256,9 @@ std::vector<int64_t> PeerRowCopier::list_clock_leads_ms() const {
 void PeerRowCopier::restart_pass(int64_t now_ms, size_t peer_index, Database& database) {
   const std::vector<CopiedTable>& tables = list_copied_tables();
   Position& position = cursors_[peer_index];
+  // The peer dates levels by the sites' clocks if its own is wrong, so the later of the two clocks counts.
+  position.recent_end_ms = now_ms + std::max<int64_t>(position.clock_lead_ms, 0);
+  position.final_end_ms = position.horizon_ms;
   if (position.tables.empty()) {
     for (const CopiedTable& table : tables) {
       std::vector<int64_t>& last_key = position.tables.emplace_back()[{INT64_MAX}].last_key;
@@ -261,7 +266,7 @@ void PeerRowCopier::restart_pass(int64_t now_ms, size_t peer_index, Database& da
       if (table.layout->kind == TableKind::kLevels) {
         last_key[0] = table.period == LevelPeriod::kRecent ? position.horizon_ms
                       : table.period == LevelPeriod::kFuture
-                          ? position.get_present_ms(now_ms)
+                          ? position.recent_end_ms
                           : query_integer(database, "SELECT peer_levels_ms FROM heartbeat");
       }
     }
@@ -284,14 +289,14 @@ bool PeerRowCopier::has_open_pass(size_t peer_index) const {
   return entry != cursors_.end() && entry->second.table_index < entry->second.tables.size();
 }
 
-std::optional<RowRequest> PeerRowCopier::take_due_request(int64_t now_ms, size_t peer_index) {
+std::optional<RowRequest> PeerRowCopier::take_due_request(size_t peer_index) {
   if (!has_open_pass(peer_index)) {
     return std::nullopt;
   }
   Position& position = cursors_.at(peer_index);
   const CopiedTable& table = list_copied_tables()[position.table_index];
-  const int64_t table_end_value = table.period == LevelPeriod::kRecent  ? position.get_present_ms(now_ms)
-                                  : table.period == LevelPeriod::kFinal ? position.horizon_ms
+  const int64_t table_end_value = table.period == LevelPeriod::kRecent  ? position.recent_end_ms
+                                  : table.period == LevelPeriod::kFinal ? position.final_end_ms
                                                                         : INT64_MAX;
   for (auto& [end_key, cursor] : position.tables[position.table_index]) {
     if (!cursor.is_at_end && !std::exchange(cursor.is_requested, true)) {
@@ -307,7 +312,7 @@ std::optional<RowRequest> PeerRowCopier::take_due_request(int64_t now_ms, size_t
   return std::nullopt;
 }
 
-void PeerRowCopier::handle_answer(size_t peer_index, const RowRequest& request, const RowAnswer& answer) {
+bool PeerRowCopier::handle_answer(size_t peer_index, const RowRequest& request, const RowAnswer& answer) {
   Position& position = cursors_.at(peer_index);
   TableCursors& cursors = position.tables[request.table_index];
   const auto entry = cursors.upper_bound(request.last_key);
@@ -315,19 +320,19 @@ void PeerRowCopier::handle_answer(size_t peer_index, const RowRequest& request, 
   cursor.is_requested = false;
   // A rescan has moved the cursor.
   if (cursor.last_key != request.last_key) {
-    return;
+    return false;
   }
   const bool has_rows = answer.last_key.size() == request.last_key.size();
   // A damaged key proves no end. The range waits for the peer's next boot, which follows its repair.
   if (has_rows && (answer.last_key <= request.last_key || answer.last_key[0] >= request.end_value)) {
     cursor.is_requested = true;
-    return;
+    return false;
   }
   if (has_rows) {
     cursor.last_key = answer.last_key;
     batches_.push_back({request.table_index, answer.rows});
   }
-  if (has_rows && cursor.last_key < end_key) {
+  if (has_rows && !answer.has_last_row && cursor.last_key < end_key) {
     if (const std::optional<std::vector<int64_t>> split_key = find_split_key(request, answer, end_key)) {
       cursors.emplace(*split_key, cursor);
       cursor.last_key = *split_key;
@@ -337,9 +342,11 @@ void PeerRowCopier::handle_answer(size_t peer_index, const RowRequest& request, 
   } else {
     cursors.erase(entry);
   }
+  const size_t table_index = position.table_index;
   while (has_open_pass(peer_index) && position.tables[position.table_index].begin()->second.is_at_end) {
     ++position.table_index;
   }
+  return position.table_index != table_index;
 }
 
 void PeerRowCopier::store_rows(Database& database, size_t peer_count) {

@@ -2,7 +2,6 @@
 // key, behind a cursor. The large tables are split into ranges, each with a cursor and one open request.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -33,9 +32,9 @@ class PeerRowCopier {
   void restart_pass(int64_t now_ms, size_t peer_index, Database& database);
   bool has_open_pass(size_t peer_index) const;
   // The next request of the pass, without its id. Empty if it has ended or waits for answers.
-  std::optional<RowRequest> take_due_request(int64_t now_ms, size_t peer_index);
-  // Call it once for each request.
-  void handle_answer(size_t peer_index, const RowRequest& request, const RowAnswer& answer);
+  std::optional<RowRequest> take_due_request(size_t peer_index);
+  // Call it once for each request. Returns whether a table has ended.
+  bool handle_answer(size_t peer_index, const RowRequest& request, const RowAnswer& answer);
 
   bool has_rows() const { return !batches_.empty(); }
   // Stores the rows that have arrived and that `database` lacks, in a transaction of its own.
@@ -57,9 +56,9 @@ class PeerRowCopier {
     int64_t next_rescan_ms = 0;
     int64_t horizon_ms = 0;     // The peer's.
     int64_t clock_lead_ms = 0;  // Of the peer's clock.
-
-    // The peer dates levels by the sites' clocks if its own is wrong, so this is the later of two times.
-    int64_t get_present_ms(int64_t now_ms) const { return now_ms + std::max<int64_t>(clock_lead_ms, 0); }
+    // The ends of the levels of this pass. If they moved, a slow link would never give an empty answer.
+    int64_t recent_end_ms = 0;
+    int64_t final_end_ms = 0;
   };
 
   struct Batch {
