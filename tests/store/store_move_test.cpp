@@ -71,6 +71,51 @@ TEST_F(StoreMove, ItReadsAStoreWithoutItsHeader) {
   EXPECT_EQ(count_records_after_move(), 5);
 }
 
+TEST(PostgresMove, AnUnreadablePageCostsOnlyItsRows) {
+  constexpr int64_t kRowCount = 1000;
+  const TemporaryDirectory directory;
+  PostgresServer server;
+  TestHistorian store{server.get_uri()};
+  store.commit_readings(1, kRowCount);
+  store.historian.reset();
+  run_sql(store.location,
+          fmt::format(
+              "INSERT INTO level_rows SELECT 1, 5000 * index, -1, 300, NULL, 0 FROM generate_series(1, {}) "
+              "AS index",
+              kRowCount));
+  std::map<std::string, int64_t> readable_counts;
+  std::vector<fs::path> paths;
+  for (const std::string table : {"record_rows", "level_rows"}) {
+    Database database(store.location, StoreAccess::kReadOnly);
+    Statement query(database,
+                    fmt::format("SELECT pg_relation_filepath('{0}'), count(*) FROM {0} WHERE ctid < '(2,0)' "
+                                "OR ctid >= '(3,0)'",
+                                table));
+    query.step();
+    paths.push_back(fs::path(server.get_host()) / "data" / query.get_text(0));
+    readable_counts[table] = query.get(1);
+    ASSERT_LT(query.get(1), kRowCount);
+  }
+  server.run_sql("CHECKPOINT");
+  server.crash();
+  for (const fs::path& path : paths) {
+    std::fstream(path).seekp(std::streamoff{2} * 8192) << std::string(512, '\xFF');
+  }
+  server.start();
+
+  const fs::path path = directory.get_path() / "new.sqlite";
+  std::vector<std::string> warnings;
+  EXPECT_TRUE(
+      carry_over_history(store.location, path, store.catalogue, derive_historian_keys({}, 2), warnings));
+  EXPECT_THAT(warnings, testing::IsSupersetOf(
+                            {testing::HasSubstr("`record_rows`"), testing::HasSubstr("`level_rows`")}));
+  Database database(path, StoreAccess::kReadOnly);
+  EXPECT_EQ(query_integer(database, "SELECT count(*) FROM level_rows"), readable_counts["level_rows"]);
+  EXPECT_EQ(query_integer(database, "SELECT count(*) FROM records WHERE kind != 'gap'"),
+            readable_counts["record_rows"]);
+  EXPECT_THAT(list_store_alarms(path), testing::Contains("damaged_records"));
+}
+
 TEST_F(StoreMove, ItTriesAgainAfterAFailedRead) {
   for (const char* table : {"sqlite_schema", "record_rows"}) {
     Database database(old_path, StoreAccess::kReadOnly);

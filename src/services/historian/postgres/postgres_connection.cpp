@@ -6,6 +6,7 @@
 
 #include "platform/support/input_error.h"
 #include "services/historian/postgres/postgres_records.h"
+#include "services/historian/postgres/postgres_salvage.h"
 #include "services/historian/postgres/postgres_schema.h"
 
 namespace stormmesh::postgres {
@@ -168,6 +169,18 @@ class PostgresConnection final : public Connection {
     }
     return StandbyState::kSynchronous;
   }
+  // These two tables have nearly all pages.
+  std::vector<std::string> bypass_damaged_pages() override {
+    std::vector<std::string> tables;
+    for (const char* table : {"record_rows", "level_rows"}) {
+      if (const PageDamage damage = bypass_unreadable_pages(session_, table); damage != PageDamage::kNone) {
+        tables.emplace_back(table);
+        has_failed_read_ |= damage == PageDamage::kFailedRead;
+      }
+    }
+    return tables;
+  }
+  bool has_failed_read() const override { return has_failed_read_; }
   void create_schema() override {
     migrate_schema(session_);
     create_missing_indexes(session_);
@@ -189,6 +202,7 @@ class PostgresConnection final : public Connection {
 
   Session session_;
   bool commits_locally_ = false;
+  bool has_failed_read_ = false;
 };
 
 }  // namespace
