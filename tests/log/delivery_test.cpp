@@ -1,4 +1,5 @@
 // P2: what the next hop reports as committed is not proof of delivery.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "core/controller/event_log/disk_layout.h"
@@ -152,6 +153,21 @@ TEST_F(Delivery, P2BothLogsOfARepeatedEpochAreKept) {
   const uint32_t record_count = site.log->get_last_key().sequence;
   network.run_for(1200);
   EXPECT_GE(HistorianReader(network.get_database_path()).read_conflicts().size(), record_count);
+}
+
+TEST_F(Delivery, KnownBugTheCommandsOfARepeatedEpochAreNotInTheLog) {
+  site.command_probability = 0.5;
+  network.run_for(3600);
+  site.stop();
+  site.disk = {};
+  site.epoch = 0;
+  site.boot();
+  network.run_for(300);
+  const Record last_command = site.sent_commands.back();
+  site.command_probability = 0;
+  network.run_for(1200);
+  const auto stored_count = std::ranges::count(network.read_records(2), last_command, &StoredRecord::record);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stored_count, 1), "stored_count");
 }
 
 TEST_F(Delivery, P2AnAnnouncedEpochOutlastsTheHistorianAndItsRepeatIsDetected) {

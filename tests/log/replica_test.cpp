@@ -235,6 +235,52 @@ TEST_F(Replicas, P2ARecordIsProvisionalWhileOneOfTwoGatewaysIsDown) {
   EXPECT_EQ(count_records("kind = 'command' AND is_provisional"), 0);
 }
 
+TEST_F(Replicas, KnownBugAnOnlyGatewaysFinalRecordsAreLostWithTwoDisks) {
+  start_network({0});
+  const char* condition = "site = 'S0' AND kind = 'command' AND NOT is_provisional";
+  const int64_t final_count = count_records(condition);
+  lose_site_disk(0);
+  replace_historian_disk();
+  network->sites[0].boot();
+  network->run_for(kRecoveryS);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(count_records(condition), final_count), "final_count");
+}
+
+TEST_F(Replicas, KnownBugUnsentRecordsAreLostWithTheirSitesDisk) {
+  start_network({0, 3});
+  TestSite& site = network->sites[7];
+  site.is_cut_off = true;
+  log_storm(600);
+  lose_site_disk(7);
+  site.is_cut_off = false;
+  site.boot();
+  network->run_for(kRecoveryS);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_EQ(count_records("site = 'S7' AND kind = 'command'"), site.sent_commands.size()), "sent_commands");
+}
+
+TEST_F(Replicas, KnownBugRecordsBeyondTheWindowAreLostWithoutABackup) {
+  start_network({0, 3}, kSmallBlockCount);
+  log_storm(2 * 3600);
+  const int64_t command_count = count_records("site = 'S7' AND kind = 'command'");
+  lose_site_disk(7);
+  network->sites[7].boot();
+  replace_historian_disk();
+  network->run_for(kRecoveryS);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_records("site = 'S7' AND kind = 'command'"), command_count),
+                          "command_count");
+}
+
+TEST_F(Replicas, KnownBugNoRecordBecomesFinalWhileAStartReadsTheReplicas) {
+  start_aged_network({0, 3});
+  const int64_t stored_count = count_records("site = 'S0'");
+  network->start_historian();
+  network->run_for(180);
+  ASSERT_GT(count_records("site = 'S0'"), stored_count);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(count_records("site = 'S0' AND NOT is_provisional"), stored_count),
+                          "stored_count");
+}
+
 TEST_F(Replicas, AGatewayThatRebootsFasterThanItsReplicaIsReadHoldsUpNoRecord) {
   start_aged_network({0, 3});
   for (int boot = 0; boot < 10; ++boot) {

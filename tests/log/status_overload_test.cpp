@@ -1,5 +1,6 @@
 // Statuses on a link that carries more than its window of reports, over the default radio's loss and delay.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "core/protocol/status_frame.h"
 #include "log/test_network.h"
@@ -42,6 +43,17 @@ TEST(StatusOverload, EverySiteBehindOneLinkAnswersWithinTenMinutesAndNoneIsSilen
   network.sites.back().stop();
   network.run_for(195);
   EXPECT_EQ(read_statuses(network).back().reachability, Reachability::kDown);
+}
+
+TEST(StatusOverload, KnownBugHealthySitesBehindAnOverloadedLinkAreSilent) {
+  TestNetwork network(make_trunk_plan(1400));
+  network.sites[0].condition.is_storm = true;
+  int64_t silent_count = 0;
+  for (int minute = 0; minute < 30 && silent_count == 0; ++minute) {
+    network.run_for(60);
+    silent_count = std::ranges::count(read_statuses(network), Reachability::kSilent, &SiteStatus::reachability);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(silent_count, 0), "silent_count");
 }
 
 // In dry weather the next status is 30 minutes away.

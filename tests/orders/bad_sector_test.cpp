@@ -1,4 +1,6 @@
 // P1, P2: an unreadable part of a site's disk neither blocks a lockout's acknowledgement nor loses a record.
+#include <gtest/gtest-spi.h>
+
 #include "core/controller/invariant.h"
 #include "orders/order_fixture.h"
 
@@ -133,6 +135,17 @@ TEST_F(BadSector, ARecordThatStaysUnreadableBecomesAGapAndTheLaterOnesArrive) {
   for (const StoredRecord& stored : records) {
     EXPECT_EQ(stored.record.kind == RecordKind::kGap, stored.record.key.sequence == lost_sequence);
   }
+}
+
+TEST_F(BadSector, KnownBugARecordThatIsUnreadableForTwoHoursNeverArrives) {
+  log_unsent_records();
+  const uint32_t sequence = target.log->get_last_key().sequence - 5;
+  target.disk.unreadable_offset = get_record_offset(sequence);
+  expect_log_after(2 * 3600);
+  target.disk.unreadable_offset = UINT64_MAX;
+  expect_log_after(2 * 3600);
+  const RecordKind stored_kind = network.read_records(kTarget).at(sequence - 1).record.kind;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(stored_kind, RecordKind::kGap), "stored_kind");
 }
 
 // The parameter is the index of the page.

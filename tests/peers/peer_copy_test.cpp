@@ -1,6 +1,7 @@
 // Two historians with one gateway that sends chosen records to the first.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <deque>
 #include <numeric>
@@ -493,6 +494,16 @@ TEST_P(PeerCopyTest, ARefillThatASilentPeerInterruptsIsCatchingUpAcrossBoots) {
   start_historian(1);
   run_ticks(30);
   EXPECT_EQ(query_store(1, "SELECT is_catching_up FROM heartbeat"), 0);
+}
+
+TEST_P(PeerCopyTest, KnownBugLevelsAreLostWithASecondDiskDuringARefill) {
+  constexpr int64_t kLevelCount = 60'000;
+  start_with_levels(kLevelCount);
+  run_ticks(2);
+  locations[0] = directory.get_path() / "replaced.sqlite";
+  start_historian(0);
+  run_ticks(20);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(query_store(1, "SELECT count(*) FROM level_rows"), kLevelCount), "kLevelCount");
 }
 
 TEST_P(PeerCopyTest, ACopyOfAPeerThatHasFallenSilentAllowsNoRemoval) {

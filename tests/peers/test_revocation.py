@@ -4,6 +4,8 @@ import signal
 import sys
 from pathlib import Path
 
+import pytest
+
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 from deployment.conftest import Pilot, pilot, wait_until  # noqa: E402, F401
 from peers.test_several_historians import (add_historian, query_store, start_historian,  # noqa: E402
@@ -84,3 +86,24 @@ def test_the_only_historian_learns_a_revocation_from_the_gateways(pilot: Pilot) 
     pilot.wait_for_log("R6", "has been revoked")
     wait_until(lambda: pilot.query(RETIRED_SITES) == [("R6",)])
     assert not pilot.query(LATER_BOOTS)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="README.md, Known issues")
+def test_a_historian_without_a_witness_rejects_a_revoked_gateway(pilot: Pilot) -> None:  # noqa: F811
+    pilot.commission()
+    pilot.start_everything()
+    for name in set(pilot.processes):
+        pilot.kill_program(name)
+    # The historian's machine is down too, so its file stays as it was.
+    config_path = pilot.deployment / "historian.toml"
+    config_text = config_path.read_text()
+    pilot.run_command("revoke", "R6", "--wait-s", 1, expected_status=1)
+    config_path.write_text(config_text)
+    pilot.start_program("historian")
+    pilot.start_program("R6")
+    wait_until(lambda: "booted into epoch 2" in pilot.read_log("R6"))
+    ((start_ms,),) = pilot.query("SELECT time_ms FROM heartbeat")
+    wait_until(lambda: pilot.query(LATER_BOOTS) or
+               pilot.query(f"SELECT 1 FROM heartbeat WHERE time_ms > {start_ms + 1_800_000}"))
+    if pilot.query(LATER_BOOTS):
+        pytest.fail("the store has a boot of R6 from after its revocation")
