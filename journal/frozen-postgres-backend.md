@@ -30,3 +30,4 @@ The slowest migration measured, with 1 ms added to each read, took 45 s for 3 mi
 **Test.** `Postgres.ARenewedTimeoutEndsAtAFrozenBackend` sees the statement fail after 60 s, where the old code still waited. The opening has no test of its own, since its statements cannot be frozen on cue.
 
 **Left open.** The cap is hours on a large store: 3.6 for 13 GB. The watchdog still ends a historian's wait sooner.
+An unprivileged role sees a frozen process and a sorting one alike, so a lower cap would fail large migrations again. The expected failure is `Postgres.KnownBugAFrozenBackendOutlastsTheReplyTimeout`.

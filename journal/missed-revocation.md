@@ -26,3 +26,6 @@ Another run gave up after 310 s. Lockouts took under 30 s in both versions.
 
 **Left open.** A historian that reaches no witness with the notice still takes the records: the only historian with all other gateways down, one that stays cut off from all of them while it runs, or one whose witnesses missed `revoke` too.
 The end of a partition was [fixed later](healed-historian-takes-revoked-records.md).
+
+That rest has no fix. Such a historian receives the same messages as one whose gateway was never revoked and is the last survivor, so it must treat both alike, and refusing the survivor confirms no lockout.
+`revoke` exits 1 and names the historian that it has not reached. The expected failure is `test_a_historian_without_a_witness_rejects_a_revoked_gateway`.

@@ -48,8 +48,8 @@ struct SearchOptions {
 
 struct SeedResult {
   AuditReport audit;
-  std::string failure;  // Empty if the seed passed.
-  bool has_lost_all_copies = false;
+  std::string failure;                   // Empty if the seed passed.
+  std::set<std::string> excused_losses;  // What was lost, and why.
   int64_t wrong_gauge_violation_count = 0;
 };
 
@@ -118,15 +118,21 @@ SeedResult run_scenario(const City& city, FaultMix mix, const std::filesystem::p
   std::set<SiteIndex> excused_sites =
       has_full_gateways ? std::set<SiteIndex>() : list_sites_without_copies(city);
   for (const SiteIndex site : result.audit.acknowledged_losses) {
+    const bool has_lost_replicas = excused_sites.contains(site);
     // Every reader saw the lost records as provisional.
     if (!has_full_gateways && loses_store_and_ring(city.scenario, site) && observer.has_final_records(site)) {
       excused_sites.insert(site);
+    }
+    if (excused_sites.contains(site)) {
+      result.excused_losses.insert(
+          fmt::format("a site lost {} records with the store{}",
+                      observer.has_final_records(site) ? "only provisional" : "final",
+                      has_lost_replicas ? ", its disk and both replicas" : " and its disk"));
     }
   }
   const int64_t excused_count = std::ranges::count_if(
       result.audit.acknowledged_losses, [&](SiteIndex site) { return excused_sites.contains(site); });
   result.audit.promises[1].violation_count -= excused_count;
-  result.has_lost_all_copies = excused_count > 0;
   result.wrong_gauge_violation_count = count_wrong_gauge_violations(result.audit.promises[3]);
   result.audit.promises[3].violation_count -= result.wrong_gauge_violation_count;
   add_failures("stale answers", observer.list_stale_answers(excused_sites));
@@ -250,7 +256,11 @@ void run_unclaimed_seeds(const SearchOptions& options, SearchCounters& counters)
     for (const PromiseReport& promise : result.audit.promises) {
       counters.checked_count += promise.checked_count;
     }
-    counters.total_loss_count += result.has_lost_all_copies ? 1 : 0;
+    if (!result.excused_losses.empty()) {
+      ++counters.total_loss_count;
+      fmt::print("seed {}: {}\n", seed, fmt::join(result.excused_losses, "; "));
+      std::fflush(stdout);
+    }
     if (result.wrong_gauge_violation_count > 0) {
       ++counters.wrong_gauge_count;
       fmt::print("seed {}: {} violations of true flows at a wrong gauge\n", seed,

@@ -256,7 +256,8 @@ TEST_F(Replicas, KnownBugUnsentRecordsAreLostWithTheirSitesDisk) {
   site.boot();
   network->run_for(kRecoveryS);
   EXPECT_NONFATAL_FAILURE(
-      EXPECT_EQ(count_records("site = 'S7' AND kind = 'command'"), site.sent_commands.size()), "sent_commands");
+      EXPECT_EQ(count_records("site = 'S7' AND kind = 'command'"), site.sent_commands.size()),
+      "sent_commands");
 }
 
 TEST_F(Replicas, KnownBugRecordsBeyondTheWindowAreLostWithoutABackup) {

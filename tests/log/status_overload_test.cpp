@@ -48,10 +48,13 @@ TEST(StatusOverload, EverySiteBehindOneLinkAnswersWithinTenMinutesAndNoneIsSilen
 TEST(StatusOverload, KnownBugHealthySitesBehindAnOverloadedLinkAreSilent) {
   TestNetwork network(make_trunk_plan(1400));
   network.sites[0].condition.is_storm = true;
+  network.run_for(1200);
+  network.start_historian();
   int64_t silent_count = 0;
   for (int minute = 0; minute < 30 && silent_count == 0; ++minute) {
     network.run_for(60);
-    silent_count = std::ranges::count(read_statuses(network), Reachability::kSilent, &SiteStatus::reachability);
+    silent_count =
+        std::ranges::count(read_statuses(network), Reachability::kSilent, &SiteStatus::reachability);
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(silent_count, 0), "silent_count");
 }

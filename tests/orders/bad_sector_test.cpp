@@ -137,13 +137,26 @@ TEST_F(BadSector, ARecordThatStaysUnreadableBecomesAGapAndTheLaterOnesArrive) {
   }
 }
 
-TEST_F(BadSector, KnownBugARecordThatIsUnreadableForTwoHoursNeverArrives) {
+TEST_F(BadSector, ARecordThatHasBecomeAGapArrivesOnceItIsReadable) {
+  log_unsent_records();
+  const uint32_t sequence = target.log->get_last_key().sequence - 5;
+  target.disk.unreadable_offset = get_record_offset(sequence);
+  expect_log_after(2 * 3600);
+  ASSERT_EQ(network.read_records(kTarget).at(sequence - 1).record.kind, RecordKind::kGap);
+  target.disk.unreadable_offset = UINT64_MAX;
+  expect_log_after(1800);
+  expect_complete_log();
+  EXPECT_EQ(network.read_records(kTarget).at(sequence - 1).record.kind, RecordKind::kMode);
+}
+
+TEST_F(BadSector, KnownBugARecordThatHasBecomeAGapNeverArrivesAfterAReboot) {
   log_unsent_records();
   const uint32_t sequence = target.log->get_last_key().sequence - 5;
   target.disk.unreadable_offset = get_record_offset(sequence);
   expect_log_after(2 * 3600);
   target.disk.unreadable_offset = UINT64_MAX;
-  expect_log_after(2 * 3600);
+  target.boot();
+  expect_log_after(1800);
   const RecordKind stored_kind = network.read_records(kTarget).at(sequence - 1).record.kind;
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(stored_kind, RecordKind::kGap), "stored_kind");
 }

@@ -503,7 +503,8 @@ TEST_P(PeerCopyTest, KnownBugLevelsAreLostWithASecondDiskDuringARefill) {
   locations[0] = directory.get_path() / "replaced.sqlite";
   start_historian(0);
   run_ticks(20);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(query_store(1, "SELECT count(*) FROM level_rows"), kLevelCount), "kLevelCount");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(query_store(1, "SELECT count(*) FROM level_rows"), kLevelCount),
+                          "kLevelCount");
 }
 
 TEST_P(PeerCopyTest, ACopyOfAPeerThatHasFallenSilentAllowsNoRemoval) {

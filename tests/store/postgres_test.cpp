@@ -195,6 +195,17 @@ TEST(Postgres, ARenewedTimeoutEndsAtAFrozenBackend) {
   expect_timeout_at_frozen_backend(server, connection, [&] { connection.execute(kSleepStatement); });
 }
 
+// The timeout is 30 s, and each MB of the database allows its renewal for another second.
+TEST(Postgres, KnownBugAFrozenBackendOutlastsTheReplyTimeout) {
+  const PostgresServer server;
+  Database database(server.get_uri(), StoreAccess::kHistorian);
+  Connection& connection = database.get_connection();
+  const auto start = std::chrono::steady_clock::now();
+  expect_timeout_at_frozen_backend(server, connection, [&] { connection.execute(kSleepStatement); });
+  const double wait_s = std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(wait_s, 45), "wait_s");
+}
+
 TEST(Postgres, ARunningHistorianAwaitsAScanButTimesOutAtAFrozenBackend) {
   const PostgresServer server;
   Database database(server.get_uri(), StoreAccess::kHistorian);

@@ -111,6 +111,13 @@ class EventLog {
   // there.
   std::optional<Record> read_hidden_record(LogCursor& cursor) const;
   LogCursor& get_hidden_cursor() { return ring_.hidden; }
+  // Makes them give the records after `start` and before the key of `end`, unless they have others to give.
+  void hide_slots(const LogCursor& start, const LogCursor& end) {
+    if (!has_hidden_slots()) {
+      ring_.hidden = start;
+      ring_.hidden_end = end;
+    }
+  }
   // Notes that the next hop has reported the records before `cursor` committed, so that a reboot does not
   // upload them again. A relay may lie, so this frees nothing.
   void acknowledge(const LogCursor& cursor);

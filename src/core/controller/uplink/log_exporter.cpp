@@ -8,7 +8,7 @@ namespace {
 // The historian repeats a request until records arrive, which may take this long.
 constexpr int64_t kMinResendIntervalMs = 600'000;
 // A record that stays unreadable for this long is given up, so that the later ones can enter the historian's
-// view and the ring can be freed.
+// view and the ring can be freed. It is still sent if it becomes readable before a reboot or the next lap.
 constexpr int64_t kUnreadableRecordTimeoutMs = 3'600'000;
 // A failing sector may take long to answer.
 constexpr int64_t kHiddenReadPeriodMs = 300'000;
@@ -67,8 +67,12 @@ bool LogExporter::export_batch(Spool& spool, bool is_urgent) {
   // No absence is sent for unreadable slots until they are given up, so the historian holds the later records
   // and asks for these.
   if (!record && log_.has_read_failed(next) && log_.skip_unreadable_slots(next)) {
-    cursor_ = {next.position,
-               has_given_up_record_ && cursor_.previous_key == resent_key_ ? resent_key_ : next.previous_key};
+    const bool is_given_up = has_given_up_record_ && cursor_.previous_key == resent_key_;
+    if (is_given_up) {
+      log_.hide_slots(cursor_, {next.position, get_next_key(next.previous_key)});
+      hidden_read_ms_ = INT64_MIN;
+    }
+    cursor_ = {next.position, is_given_up ? resent_key_ : next.previous_key};
     record = log_.read_next(next);
   }
   if (!record) {

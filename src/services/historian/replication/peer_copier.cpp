@@ -76,14 +76,14 @@ void PeerCopier::update_rows(int64_t now_ms, Peer& peer, const SummaryAnswer& an
   Database& database = hooks_.get_archive().get_database();
   const bool needs_restart = peer.boot_id != answer.boot_id ||
                              answer.levels.restore_id != peer.summary_request.restore_id ||
-                             (peer.has_current_rows && (has_caught_up || peer.is_silent()));
+                             (peer.has_committed_rows && (has_caught_up || peer.is_silent()));
   peer.was_catching_up = answer.is_catching_up || (peer.was_catching_up && !needs_restart);
   peer.may_lack_levels = answer.may_lack_levels || (peer.may_lack_levels && !needs_restart);
   if (needs_restart) {
     remove_requests(peer,
                     [](const PeerMessage& request) { return std::holds_alternative<RowRequest>(request); });
     rows_.restart_peer(peer.index, answer.levels, database);
-    peer.has_current_rows = false;
+    peer.has_current_rows = peer.has_committed_rows = false;
   }
   rows_.set_level_summary(now_ms, peer.index, answer.levels);
   if (needs_restart) {
@@ -319,6 +319,9 @@ void PeerCopier::begin_commit() {
     hooks_.get_archive().get_frozen_volumes().expect_new_rows();
   }
   added_answer_count_ = row_request_count_ = 0;
+  for (Peer& peer : peers_) {
+    peer.has_committed_rows = peer.has_current_rows;
+  }
   const auto is_complete = [](const PeerSite& site) { return site.copied && !site.copied->is_catching_up; };
   has_copied_complete_peer_ =
       has_copied_complete_peer_ || std::ranges::any_of(peers_, [&](const Peer& peer) {

@@ -98,6 +98,7 @@ class PeerCopier {
     int64_t row_pass_ms = 0;             // When the pass reached its present table.
     bool has_sent_rows = false;          // A pass over its tables has ended since this boot.
     bool has_current_rows = false;       // One has ended since PeerRowCopier::restart_peer too.
+    bool has_committed_rows = false;     // `has_current_rows` has held at a commit.
     bool was_catching_up = true;         // At some time since then.
     bool may_lack_levels = true;         // Likewise.
 
