@@ -6,9 +6,9 @@ Each of these was reproduced, unless its row says otherwise. A fix would need a 
 
 The search only counted the seeds whose losses it excused. It now prints each, with whether final records were lost and which disks were destroyed.
 
-FDRESULT
+`fault_search --first-seed 62000001 --count 2000` has seven such seeds. Each destroys most disks of the city together with the store:
 
-| seed | the store is lost or rolled back at | then or before, a share of all sites' disks at | share |
+| seed | the store is lost or rolled back at | sites' disks are lost at | share of those disks |
 | --- | ---: | ---: | ---: |
 | 62000108 | 6,875 s | 6,861 s | 85% |
 | 62000138 | 2,548 s, until 4,287 s | 4,236 s | 93% |

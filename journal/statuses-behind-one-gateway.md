@@ -75,6 +75,8 @@ On real processes, `one_gateway_loses_statuses` (1,600 sites, no loss) is comple
 
 **Still open.** In `TestNetwork`, which loses 27% and delays some duplicates by 30 s, 1,100 sites behind one link need 12 minutes.
 
+With 2,400 sites behind that link, healthy ones show as silent after a restart of the historian: `StatusOverload.KnownBugHealthySitesBehindAnOverloadedLinkAreSilent`. With 1,400, none did in 30 minutes.
+
 ## Old and new programs together
 
 An old receiver takes a promise of 0 s as overdue and polls, and an old sender resends what a new receiver has refused until it is

@@ -46,7 +46,7 @@ TEST(StatusOverload, EverySiteBehindOneLinkAnswersWithinTenMinutesAndNoneIsSilen
 }
 
 TEST(StatusOverload, KnownBugHealthySitesBehindAnOverloadedLinkAreSilent) {
-  TestNetwork network(make_trunk_plan(1400));
+  TestNetwork network(make_trunk_plan(2400));
   network.sites[0].condition.is_storm = true;
   network.run_for(1200);
   network.start_historian();
