@@ -17,4 +17,4 @@ Readers avoid a store with which fewer than half as many sites agree as with ano
 
 **Tests.** `PeerCopyTest.AHistorianWithAWrongClockMisdatesNoLevelAndMeasuresNoLead` and `StoreSelectorTest.AReaderPrefersTheClockWithWhichTheSitesAgree`, seen to fail without the fix.
 
-**Left open.** A historian that has reached no peer since its start has only its own clock, like an only historian, and its peers later copy what it dated meanwhile. A site with a wrong clock is not corrected by an outvoted historian, so its levels are stored under both dates.
+**Left open.** A historian that has reached no peer since its start has only its own clock, like an only historian, and its peers later copy what it dated meanwhile (`KnownBugAWrongClockWithoutAPeerMisdatesLevelsInEveryStore`). A site with a wrong clock is not corrected by an outvoted historian, so its levels are stored under both dates.

@@ -588,6 +588,16 @@ TEST_P(PeerCopyTest, AHistorianWithAWrongClockMisdatesNoLevelAndMeasuresNoLead) 
   }
 }
 
+TEST_P(PeerCopyTest, KnownBugAWrongClockWithoutAPeerMisdatesLevelsInEveryStore) {
+  clock_leads_ms[1] = 900'000;
+  start_historian(1);
+  const Status status{.depth_mm = 1, .progress = UploadProgress{.last_key = {1, 1}}};
+  send_status(0, {0, now_ms, status, true});
+  send_status(1, {0, now_ms, status, true});
+  run_ticks(6);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(query_store(0, "SELECT count(*) FROM level_rows"), 1), "level_rows");
+}
+
 TEST_P(PeerCopyTest, TheCopyThatAllowsARemovalHasTheLevelsOfAClockThatWasAhead) {
   clock_leads_ms[0] = 7'200'000;
   start_with_levels(1000);

@@ -35,6 +35,9 @@ END $$)sql";
 }  // namespace
 
 PageDamage bypass_unreadable_pages(Session& session, const std::string& table) {
+  if (session.query("SELECT has_database_privilege(current_database(), 'TEMP')", {}).get_integer(0, 0) == 0) {
+    return PageDamage::kNone;
+  }
   session.execute(kCreateFunctions);
   return static_cast<PageDamage>(
       session.query("SELECT pg_temp.bypass_pages($1)", std::array{Parameter(std::string_view(table))})
