@@ -21,3 +21,11 @@ At a boot it assumes the latest time that the registers allow. The guard does no
 **Cost.** After a boot, a stop or a start may wait up to one minimum run or rest longer.
 
 **What is left.** A boot forgets the controller's count. It matters only with a PLC that misses starts: one that counts from 0, or a ramp longer than the minimum rest.
+
+## A takeover before the feedback has risen (XK7)
+
+A tester's pump showed its speed 8 s after the PLC had started it. A decision for "off" in those seconds stopped it after a run of 0.1 s. The guard allowed 15 s for the feedback, but counted from a start that the PLC itself dates by that feedback.
+
+Only the level shows such a start. An undriven pump that seems at rest at or above its start depth is now commanded off only at the third such decision, 20 s later. A command to run is not delayed.
+A run signal in the control block would be exact, but is a new version of that block. The rule does not cover a pump that rules start, or a PLC whose start depth is below the model's.
+`ATakeoverDoesNotStopAPumpWhoseFeedbackHasNotYetRisen` fails without it.

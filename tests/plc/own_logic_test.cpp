@@ -116,6 +116,40 @@ TEST_F(OwnLogicTest, APumpWithoutStartsGoesToItAboveTheFloodLevel) {
   EXPECT_THAT(list_alarm_changes(AlarmCode::kHardwareTrip), ElementsAre(1, 0));
 }
 
+TEST_F(OwnLogicTest, OverridesDoNotKeepAPumpWithoutStartsFromItAboveTheFloodLevel) {
+  create_station();
+  plc->pumps[0].counted_starts_ms.assign(6, plc->now_ms);
+  store_override(0, 0);
+  boot_controller();
+  run_for(60s);
+  plc->level_m = 3.1F;
+  for (uint32_t id = 10; id < 14 && !plc->pumps[0].is_running; ++id) {
+    send_order({.id = id,
+                .action = OrderAction::kOverride,
+                .setting = 1,
+                .duration_ms = 900'000,
+                .base_version = read_held_orders().version});
+    run_until(20s, [&] { return plc->pumps[0].is_running; });
+  }
+  EXPECT_TRUE(plc->pumps[0].is_running);
+}
+
+TEST_F(OwnLogicTest, ATakeoverDoesNotStopAPumpWhoseFeedbackHasNotYetRisen) {
+  for (const Duration delay : {100ms, 4000ms, 8000ms}) {
+    medium.erase();
+    create_uncontrolled_station();
+    plc->pumps[0].counts_by_feedback = true;
+    plc->pumps[0].feedback_delay = 14s;
+    boot_controller();
+    run_for(200s - delay);
+    plc->level_m = 1.51F;
+    run_for(delay);
+    store_override(0, 0);
+    EXPECT_FALSE(run_until(49s, [&] { return !plc->pumps[0].is_running; })) << delay.count();
+    EXPECT_TRUE(run_until(120s, [&] { return !plc->pumps[0].is_running; })) << delay.count();
+  }
+}
+
 TEST_F(OwnLogicTest, APumpThatStillSeemsAtRest10SecondsAfterItsStartKeepsItsMinimumRun) {
   for (const Duration delay : {1s, 6s}) {
     medium.erase();

@@ -108,5 +108,16 @@ TEST_F(PumpLimitsTest, EndOfControlReturnsAnOverriddenPumpAfterItsMinimumRun) {
   EXPECT_EQ(get_pump().trip_count, 0);
 }
 
+TEST_F(PumpLimitsTest, AReleaseDoesNotEndControlBeforeThePumpIsReturned) {
+  plc->level_m = 0.4F;
+  start_pump_under_override();
+  EXPECT_FALSE(run_until(kActionPeriod, [&] { return end_control(); }));
+  send_order({.id = 2, .target_id = read_held_orders().ids[0], .base_version = read_held_orders().version});
+  EXPECT_TRUE(run_until(get_limits().min_run + 3 * kActionPeriod, [&] { return end_control(); }));
+  EXPECT_EQ(read_held_orders().ids[0], 0);
+  EXPECT_FALSE(get_pump().is_driven);
+  EXPECT_EQ(get_pump().trip_count, 0);
+}
+
 }  // namespace
 }  // namespace stormmesh::test

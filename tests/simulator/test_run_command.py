@@ -2,8 +2,10 @@
 import csv
 import json
 import os
+import shutil
 import sqlite3
 import subprocess
+from pathlib import Path
 
 import pytest
 from all_storage import disable_storage_trial
@@ -113,3 +115,13 @@ def test_bad_usage_exits_2_and_keeps_the_earlier_run(scenario, traced_run, optio
     assert result.returncode == 2
     assert option in result.stderr or value in result.stderr
     assert read_summary(traced_run)["run"]["simulated_s"] == 4 * 3600
+
+
+def test_a_gate_that_a_local_latch_holds_open_breaks_no_promise(tmp_path):
+    shutil.copytree(Path(__file__).parents[2] / "examples/pilot", tmp_path, dirs_exist_ok=True)
+    sites_path, scenario_path = tmp_path / "sites.csv", tmp_path / "scenario.toml"
+    sites_path.write_text(sites_path.read_text().replace(",shadow", ",mesh"))
+    with open(scenario_path, "a") as scenario:
+        scenario.write('[[fault]]\nkind = "local_latch"\nstart_s = 60\nduration_s = 30000\nsites = ["R6"]\n')
+    result = run_program("run", scenario_path, "--out", tmp_path / "run", "--duration-h", 8)
+    assert result.returncode == 0, result.stdout + result.stderr

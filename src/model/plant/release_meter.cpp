@@ -17,8 +17,10 @@ constexpr double kWornRunningTimeS = 300;
 // and hands over one whose running and full opening would together exceed 840 s.
 constexpr double kExhaustedRunningTimeS = 600;
 
-Reason get_reason_in_force(const Actuators::Drive& drive) {
-  if (drive.is_stuck) {
+// No order backs a local latch, and no controller can move the actuator.
+Reason get_reason_in_force(const Actuators& actuators, uint32_t actuator) {
+  const Actuators::Drive& drive = actuators.get_drives()[actuator];
+  if (drive.is_stuck || actuators.get_readings()[drive.reading].orders.is_latched_locally) {
     return Reason::kHardware;
   }
   if (drive.is_locked_out) {
@@ -94,12 +96,14 @@ ReleaseMeter::ReleaseMeter(const City& city, const NodeDepths& depths_m)
 
 void ReleaseMeter::record_period(int64_t time_ms, const Actuators& actuators,
                                  std::span<const uint32_t> changed_actuators, const DeviceFaults& faults) {
-  const std::span<const Actuators::Drive> drives = actuators.get_drives();
   if (time_ms % kPeriodMs == 0) {
-    std::ranges::transform(drives, highest_reasons_.begin(), get_reason_in_force);
+    for (uint32_t actuator = 0; actuator < highest_reasons_.size(); ++actuator) {
+      highest_reasons_[actuator] = get_reason_in_force(actuators, actuator);
+    }
   }
   for (const uint32_t actuator : changed_actuators) {
-    highest_reasons_[actuator] = std::max(highest_reasons_[actuator], get_reason_in_force(drives[actuator]));
+    highest_reasons_[actuator] =
+        std::max(highest_reasons_[actuator], get_reason_in_force(actuators, actuator));
   }
   for (size_t actuator = 0; actuator < depth_indices_.size(); ++actuator) {
     peak_depths_m_[actuator] = std::max(peak_depths_m_[actuator], depths_m_[depth_indices_[actuator]]);
@@ -107,6 +111,7 @@ void ReleaseMeter::record_period(int64_t time_ms, const Actuators& actuators,
   if (!faults.has_active_fault()) {
     return;
   }
+  const std::span<const Actuators::Drive> drives = actuators.get_drives();
   for (size_t actuator = 0; actuator < drives.size(); ++actuator) {
     had_sensor_fault_[actuator] |= faults.get_site_faults(drives[actuator].site).has_sensor_fault();
   }

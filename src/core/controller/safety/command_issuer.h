@@ -81,13 +81,6 @@ class CommandIssuer {
     });
   }
 
-  // The same for a CommandKind::kSet of this boot.
-  bool is_setting_pending() const {
-    return std::ranges::any_of(actuators_, [](const Actuator& actuator) {
-      return actuator.is_setting_pending && actuator.monitor.is_command_pending();
-    });
-  }
-
   // P1: whether every driven actuator is known to follow the last decision, which the guard has checked. An
   // applied command restarts the watchdog by itself.
   bool allows_heartbeat() const {

@@ -17,6 +17,8 @@ constexpr float kOverrideResumeFraction = 0.9F;
 constexpr float kMinRiseM = 0.05F;
 // Within this time of a pump's start or stop, its feedback begins to move.
 constexpr Duration kMaxFeedbackDelay{15'000};
+// The last of this many decisions is that long after the first.
+constexpr int kFeedbackDecisionCount = 2 + kMaxFeedbackDelay / kActionPeriod;
 
 // The decisions from one resume of an override to the next, if the gate closes for `travel_s`. The override's
 // first closing, the first opening and the move at its end also count against the drive's rating.
@@ -49,6 +51,10 @@ std::optional<Command> Guard::validate_request(uint8_t actuator_index, const Req
   state.has_position_changed = std::fabs(reading.position - state.position) >= kMinRunningPosition ||
                                reading.position < state.position;
   state.position = reading.position;
+  const float start_depth_m = config_.actuators[actuator_index].start_depth_m;
+  const bool is_start_due = start_depth_m > 0 && sample.depth_m >= start_depth_m && !reading.is_driven &&
+                            !reading.is_locked_out && !is_pump_running(reading);
+  state.due_start_count = is_start_due ? std::min(state.due_start_count + 1, kFeedbackDecisionCount) : 0;
   state.resume_delay_count = request.order_update ? 0 : std::max(state.resume_delay_count - 1, 0);
   if (request.reason != Reason::kOverride) {
     state.is_override_suspended = state.is_resume_delayed = false;
@@ -80,6 +86,11 @@ std::optional<Command> Guard::validate_request(uint8_t actuator_index, const Req
   // waits only for a protective setting, which a series of them could delay without bound.
   const bool needs_protection = reading.is_driven && is_outside_limits(actuator_index, sample);
   const std::optional<OrderUpdate>& update = request.order_update;
+  // The order would restart the watchdog that is to start the pump. It follows once the hardware has that.
+  if (needs_protection && !reading.is_locked_out && is_blocked_by_start_limit(actuator_index, sample) &&
+      !(update && update->kind == CommandKind::kLockout)) {
+    return std::nullopt;
+  }
   const bool is_order_first =
       update && (update->kind == CommandKind::kLockout || (update->is_release() && !needs_protection));
   if (!is_order_first && !reading.is_locked_out && is_sample_plausible && !std::isnan(request.setting)) {
@@ -277,7 +288,13 @@ std::optional<Guard::Decision> Guard::protect_pump(uint8_t actuator_index, Decis
   const float start_band_m = decision.reason == Reason::kOverride ? 8 * config_.sensor_noise_m : 0;
   const bool has_water = is_running || (sample.depth_m > limits.dry_run_depth_m + start_band_m &&
                                         reading.level_switch != LevelSwitch::kCutOut);
-  if ((decision.setting > 0) == is_running || (has_water && can_switch_pump(actuator_index, sample))) {
+  const bool can_switch = has_water && can_switch_pump(actuator_index, sample);
+  // The hardware may have started it, and only a command to run would keep it as it stands.
+  if (const int count = actuators_[actuator_index].due_start_count;
+      count > 0 && count < kFeedbackDecisionCount && !(decision.setting > 0 && can_switch)) {
+    return std::nullopt;
+  }
+  if ((decision.setting > 0) == is_running || can_switch) {
     return decision;
   }
   // A pump that its own floats still switch is taken over as it stands, unless the level is high.
