@@ -10,3 +10,15 @@ The second independent test of orders found both in [the return](return-to-own-o
 | Under a PLC program without *return*, a run lasted 90 s of 120. | The heartbeat was withheld without regard to the limits. | It is withheld only if they allow the return when the watchdog expires. | `AReturnByTheWatchdogKeepsTheMinimumRun` |
 
 The start limit still applies during an override, and while an older program's return waits for another actuator.
+
+## The same wait at other pumps (XK10)
+
+A tester sent an override to run for 60 s to a pump in mode `local`, whose own logic had made six starts. The controller took it over stopped, and its return then waited 507 s for a start to leave the hour. The well overflowed.
+The first fix had covered only a pump that is left to the model.
+
+- A return no longer waits for the limit on starts in mode `local`, or if only an override took the pump from the hardware. After control it still waits, since control may have used those starts.
+  Never waiting would be simpler, but it would drop the promise that a return keeps the limit.
+- An override to run leaves a pump without a start to the hardware, which may still start it.
+
+A `mesh` site that reboots during such an override forgets who took the pump, and waits as before.
+The tests are `AnOverrideLeavesNoWaitForStartsThatTheOwnOperationHasUsed` and `AnOverrideToRunDoesNotKeep...`; both fail without the fix.

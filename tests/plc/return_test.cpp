@@ -84,6 +84,34 @@ TEST_F(ReturnTest, TheStartLimitDoesNotKeepAPumpFromItsOwnOperation) {
   EXPECT_FALSE(plc->pumps[0].is_driven);
 }
 
+TEST_F(ReturnTest, AnOverrideLeavesNoWaitForStartsThatTheOwnOperationHasUsed) {
+  for (const SiteMode mode : {SiteMode::kLocal, SiteMode::kMesh}) {
+    medium.erase();
+    create_station();
+    config.mode = mode;
+    plc->pumps[0].counted_starts_ms.assign(6, plc->now_ms);
+    boot_controller();
+    run_for(600s);
+    ASSERT_FALSE(plc->pumps[0].is_driven);
+    store_override(0, 0, 60s);
+    ASSERT_TRUE(run_until(30s, [&] { return plc->pumps[0].is_driven; }));
+    EXPECT_TRUE(run_until(90s, [&] { return !plc->pumps[0].is_driven; })) << static_cast<int>(mode);
+  }
+}
+
+TEST_F(ReturnTest, AnOverrideToRunDoesNotKeepAPumpWithoutStartsFromItsOwnStart) {
+  create_station();
+  config.mode = SiteMode::kLocal;
+  plc->pumps[0].counted_starts_ms.assign(6, plc->now_ms);
+  boot_controller();
+  run_for(120s);
+  store_override(0, 1);
+  run_for(120s);
+  ASSERT_FALSE(plc->pumps[0].is_running);
+  plc->level_m = 1.6F;
+  EXPECT_TRUE(run_until(10s, [&] { return plc->pumps[0].is_running; }));
+}
+
 TEST_F(ReturnTest, ATripUnderAnOverrideRaisesTheAlarm) {
   create_station();
   actuators[0].is_left_to_model = true;

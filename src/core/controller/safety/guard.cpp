@@ -58,6 +58,9 @@ std::optional<Command> Guard::validate_request(uint8_t actuator_index, const Req
   state.resume_delay_count = request.order_update ? 0 : std::max(state.resume_delay_count - 1, 0);
   if (request.reason != Reason::kOverride) {
     state.is_override_suspended = state.is_resume_delayed = false;
+    state.is_taken_by_override &= request.is_for_hardware;
+  } else {
+    state.is_taken_by_override |= !reading.is_driven;
   }
   if (is_sample_plausible && sample.time_ms != sample_time_ms_) {
     rise_m_ = sample_time_ms_ == kNeverMs ? 0 : std::max(0.0F, sample.depth_m - depth_m_);
@@ -103,7 +106,7 @@ std::optional<Command> Guard::validate_request(uint8_t actuator_index, const Req
     }
   }
   if (update && (update->kind == CommandKind::kLockout || update->is_release())) {
-    state = {};
+    state = {.is_taken_by_override = state.is_taken_by_override};
   }
   return order_command;
 }
@@ -180,13 +183,16 @@ std::optional<Guard::Decision> Guard::apply_limits(uint8_t actuator_index, const
 }
 
 // The hardware knows no pump limits, so it gets a pump only when they allow the next start or stop. The own
-// operation of a pump that is left to the model, or whose site leaves control, may always exceed the start
-// limit.
+// operation of a pump may exceed the start limit if only an override has interrupted it, or if its site
+// leaves control.
 bool Guard::can_return(uint8_t actuator_index, const Sample& sample, bool ends_control) const {
   const ActuatorConfig& actuator = config_.actuators[actuator_index];
+  const bool is_uncontrolled = ends_control || actuator.is_left_to_model ||
+                               config_.mode == SiteMode::kLocal ||
+                               actuators_[actuator_index].is_taken_by_override;
   return actuator.limits.kind == ActuatorKind::kGate ||
-         (actuator.is_left_to_model || ends_control ? has_min_time_elapsed(actuator_index, sample)
-                                                    : can_switch_pump(actuator_index, sample));
+         (is_uncontrolled ? has_min_time_elapsed(actuator_index, sample)
+                          : can_switch_pump(actuator_index, sample));
 }
 
 // P4: an actuator keeps its setting until the hardware has it.
@@ -297,8 +303,11 @@ std::optional<Guard::Decision> Guard::protect_pump(uint8_t actuator_index, Decis
   if ((decision.setting > 0) == is_running || can_switch) {
     return decision;
   }
-  // A pump that its own floats still switch is taken over as it stands, unless the level is high.
-  if (!reading.is_driven && sample.depth_m <= config_.get_flood_reading_m()) {
+  // A pump that its own floats still switch is taken over as it stands, unless the level is high. For an
+  // override to run, that would only prevent the start that its floats can still give.
+  const bool lacks_start = decision.reason == Reason::kOverride && !is_running && has_water &&
+                           has_min_time_elapsed(actuator_index, sample);
+  if (!reading.is_driven && !lacks_start && sample.depth_m <= config_.get_flood_reading_m()) {
     return Decision{is_running ? reading.target : 0, Reason::kSafety, MoveCause::kEquipmentProtection};
   }
   return std::nullopt;

@@ -78,7 +78,8 @@ class Guard {
     float position = 0;               // At the previous validate_request.
     uint16_t resume_delay_count = 0;  // Decisions until a suspended override may close a gate again.
     bool is_override_suspended : 1 = false;
-    bool is_resume_delayed : 1 = false;  // The level has fallen, and `resume_delay_count` has not expired.
+    bool is_resume_delayed : 1 = false;     // The level has fallen, and `resume_delay_count` has not expired.
+    bool is_taken_by_override : 1 = false;  // From the hardware, and the law has not had it since.
     // Consecutive decisions at which the hardware should have started the pump, and its feedback read 0.
     uint8_t due_start_count : 2 = 0;
     bool is_confirmed = false;
