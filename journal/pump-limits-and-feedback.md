@@ -26,6 +26,7 @@ At a boot it assumes the latest time that the registers allow. The guard does no
 
 A tester's pump showed its speed 8 s after the PLC had started it. A decision for "off" in those seconds stopped it after a run of 0.1 s. The guard allowed 15 s for the feedback, but counted from a start that the PLC itself dates by that feedback.
 
-Only the level shows such a start. An undriven pump that seems at rest at or above its start depth is now commanded off only at the third such decision, 20 s later. A command to run is not delayed.
+Only the level shows such a start. An undriven pump that seems at rest at or above its start depth is now commanded off only at the third such decision, 20 s later. An override or a safety start is not delayed.
+The first version did not delay the law's start either. `P4TheLocalRuleReleasesTheShare/TwinPumps` then failed: beside a twin that was still undriven, the law took its own run for an inherited one, and exempted it from P4.
 A run signal in the control block would be exact, but is a new version of that block. The rule does not cover a pump that rules start, or a PLC whose start depth is below the model's.
 `ATakeoverDoesNotStopAPumpWhoseFeedbackHasNotYetRisen` fails without it.

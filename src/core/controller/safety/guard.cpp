@@ -295,9 +295,10 @@ std::optional<Guard::Decision> Guard::protect_pump(uint8_t actuator_index, Decis
   const bool has_water = is_running || (sample.depth_m > limits.dry_run_depth_m + start_band_m &&
                                         reading.level_switch != LevelSwitch::kCutOut);
   const bool can_switch = has_water && can_switch_pump(actuator_index, sample);
-  // The hardware may have started it, and only a command to run would keep it as it stands.
+  // The hardware may have started it. The law's start waits too, or the hardware could add a second pump.
+  const bool is_urgent_start = decision.setting > 0 && can_switch && decision.reason >= Reason::kSafety;
   if (const int count = actuators_[actuator_index].due_start_count;
-      count > 0 && count < kFeedbackDecisionCount && !(decision.setting > 0 && can_switch)) {
+      count > 0 && count < kFeedbackDecisionCount && !is_urgent_start) {
     return std::nullopt;
   }
   if ((decision.setting > 0) == is_running || can_switch) {
