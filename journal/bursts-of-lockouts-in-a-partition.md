@@ -25,3 +25,8 @@ A trace of each historian's orders, copies and attempts showed four causes. The 
 **Cost.** Up to four more requests for a copy. A release of several lockouts can wait 5 s longer.
 
 **What is left.** A lockout whose command ended with exit status 1 can still reach a gateway in the seconds in which a peer takes its release. It then latches, and needs another release. No seed has shown that since.
+
+## A fifth cause
+
+In 750000088, 1 of the next 500 seeds, the copy of one part of a release was lost. A peer had the part with the request's id and sent it, so the release was listed as done while an override still ran.
+That part is now copied only after the others, which costs a release of several orders one more round trip to the gateways. `FaultSearch.ReleaseRegression750000088` failed before.

@@ -58,6 +58,21 @@ TEST_F(KnownOrderBugs, AnOverrideJustAfterALocalLatchIsSuperseded) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_held_ids(), ElementsAre(id)), "list_held_ids");
 }
 
+// As when one command goes through two `watch` processes, each of which gives the order an id.
+TEST_F(KnownOrderBugs, AReleaseByIdLeavesItsAuthorsEarlierLockoutAfterTwoRestarts) {
+  lock_out("crew");
+  network.run_for(600);
+  replace_historian_disk();
+  const uint32_t id = lock_out("crew");
+  network.start_historian();
+  network.run_for(1800);
+  submit_release("crew", "", id);
+  network.run_for(900);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_held_ids(), IsEmpty()), "list_held_ids");
+  submit_order(kRelease);
+  EXPECT_TRUE(run_until([&] { return !target.actuator.is_locked_out; }));
+}
+
 using KnownOrderBugsWithTwoGateways = TwoGatewayFixture;
 
 TEST_F(KnownOrderBugsWithTwoGateways, AReleaseWaitsForADeadGatewayBesideADeadPeer) {

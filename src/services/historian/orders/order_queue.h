@@ -142,6 +142,7 @@ class OrderQueue {
   bool is_followed_by_unknown_order(const OrderReference& reference) const;
   bool is_end_known(const OrderView& view, const OrderReference& reference) const;
   bool is_waiting_for_copy(ActuatorId actuator, const DueOrder& due) const;
+  bool has_uncopied_part(const StoredOrder& release) const;
   bool may_have_unstored_end(const StoredOrder& order) const;
   bool has_due_command(ActuatorId actuator) const;
   void withdraw_override(const StoredOrder& order);

@@ -80,6 +80,17 @@ bool OrderQueue::is_waiting_for_copy(ActuatorId actuator, const DueOrder& due) c
          });
 }
 
+// A peer or a new store would take the copy of the part with the request's id for the whole release.
+bool OrderQueue::has_uncopied_part(const StoredOrder& release) const {
+  const ActuatorId actuator = get_actuator(release);
+  return is_release(release.action) &&
+         std::any_of(copy_due_ms_.lower_bound({actuator, 0}),
+                     copy_due_ms_.upper_bound({actuator, UINT32_MAX}), [&](const auto& item) {
+                       const StoredOrder& part = *find_order(actuator, item.first.second);
+                       return !part.has_copy && part.id == derive_release_part_id(release.id, part.target_id);
+                     });
+}
+
 // A report that lacks a lockout can overtake the outcome of a peer's release. A new PLC has had no release.
 bool OrderQueue::may_have_unstored_end(const StoredOrder& order) const {
   const ActuatorOrders& entry = actuators_.at(get_actuator(order));
