@@ -18,6 +18,8 @@
 | an override for each setting | Right for overrides. With four gates shut and locked it added 4,897 m3 for a true 0, because a safety limit suspends an override and not a lockout. |
 | an override, and a lockout after one stroke if the actuator was immobile (chosen) | Both are within 0.5% of the true spill. The tester's case gives 2,973 m3 for 2,974. |
 
-An order arrives up to a minute after the recorded time, and a lockout is released a minute early so that the next override is not refused.
+**The first version locked too late (YS4).** A tester shut four gates in rain and locked them out 400 s later. The replay waited for a stroke although they were shut, the flood level opened them meanwhile, and it locked them open: 2,898 m3 for a true 1,805.
+An actuator that is in position is now locked at once. That leaves an error of 51 m3, or 2.8%, which misses the 0.5% of the other cases; we take it for the radio's delay, which the recorded times include already.
+`test_simulated_controllers_lock_a_gate_where_it_was_locked` has the tester's bound of 4%. A lockout that another setting follows is released a minute early, so that its override is not refused.
 
 **Test.** `test_simulated_controllers_get_the_recorded_overrides`. Before the fix it gave savings of 2,028 m3 for 611, and -2,466 for 0.

@@ -20,3 +20,11 @@ A removed actuator's own `[limits.ASSET]` table is gone with it, so it gets the 
 A replay of a shadow pilot said that "control was interrupted" and "still holds" water. Only a site in control now has an interruption, and the water "would" be held.
 A period that ends early can understate the saving as well, so the text names both directions. The table of outfalls gives the spill that control adds.
 `test_a_replay_of_a_shadow_period_claims_no_control` failed before. The table's text has no test.
+
+## Two finds of the tester of these fixes
+
+- **YS2, a regression.** A removed site's old limit can lie above the rim of a corrected model, and the replay then refused a line that `sites.csv` does not have. The limit is now capped at the rim. The test is `test_a_removed_sites_limit_may_lie_above...`.
+- **YS5, an old bug.** A gate that was released at a high level stayed shut in the replay, which credited control with 183 m3 for 0. We infer that the float had given it to the hardware during the lockout, so that the site had nothing to return.
+  A driven actuator gets a command soon after a release, so one that gets none within a minute now follows the model. The test is `test_a_gate_that_is_released_at_a_high_level...`.
+
+Both tests fail without their fix.

@@ -24,9 +24,9 @@ def format_fault(kind, start_s, duration_s, sites=GATE_SITES):
             + (f"sites = {json.dumps(sites)}\n" if sites else ""))
 
 
-def format_orders(action, time_s, settings=""):
+def format_orders(action, time_s, settings="", sites=GATE_SITES):
     return "".join(f'[[operator]]\naction = "{action}"\ntime_s = {time_s}\nasset = "G_{site}"\nby = "alice"\n'
-                   + settings for site in GATE_SITES)
+                   + settings for site in sites)
 
 
 def simulate_spill_ml(directory, policy):
@@ -79,6 +79,8 @@ CASES = {
     "lockout": format_orders("lockout", 300) + format_orders("release", 5400),
     "locked_override": (format_orders("override", 300, "setting = 0\nfor_s = 20000\n")
                         + format_orders("lockout", 600)),
+    "locked_in_rain": (format_orders("override", 2400, "setting = 0\nfor_s = 20000\n")
+                       + format_orders("lockout", 2800) + format_orders("release", 3600)),
     "override": format_orders("override", 600, "setting = 0.1\nfor_s = 7200\n"),
 }
 
@@ -174,3 +176,25 @@ def test_an_error_of_the_models_runoff_leaves_the_saving_right(pilot):  # noqa: 
     saving_ml = compute_saving_ml(replay_period(pilot, "--scenario", pilot.scenario), "operated")
     if saving_ml != pytest.approx(true_saving_ml, rel=0.04):
         pytest.fail(f"the saving is {saving_ml} ml; expected {true_saving_ml}")
+
+
+def test_a_gate_that_is_released_at_a_high_level_returns_to_its_own_operation(pilot):  # noqa: F811
+    pilot.edit_sites(r"^((?!R6,).*),shadow$", r"\1,local")
+    orders = (format_orders("override", 2400, "setting = 0\nfor_s = 20000\n", ["N3"])
+              + format_orders("lockout", 2800, sites=["N3"]) + format_orders("release", 3000, sites=["N3"]))
+    replay, true_ml, true_passive_ml = replay_run(pilot, orders)
+    assert compute_saving_ml(replay, "operated") == pytest.approx(true_passive_ml - true_ml,
+                                                                  abs=0.005 * true_passive_ml)
+
+
+def test_a_removed_sites_limit_may_lie_above_the_models_new_rim(pilot):  # noqa: F811
+    replay_run(pilot, "")
+    pilot.edit_sites(r"^N9,.*\n", "")
+    replace_text(pilot.path / "city.inp", r"^(N9 13.584) 3.566", r"\1 1.7")
+    assert "N9" in [site["name"] for site in replay_period(pilot, "--scenario", pilot.scenario)["sites"]]
+
+
+def test_simulated_controllers_lock_a_gate_where_it_was_locked(pilot):  # noqa: F811
+    """Their orders cross the radio, and so act a little later than the recorded ones."""
+    replay, true_ml, _ = replay_run(pilot, CASES["locked_in_rain"])
+    assert replay["cases"]["mesh"]["river_spill_ml"] == pytest.approx(true_ml, rel=0.04)

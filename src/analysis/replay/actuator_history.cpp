@@ -13,6 +13,7 @@ namespace {
 // ActuatorMonitor.
 constexpr int64_t kPlcAlarmDelayMs = 30'000;
 constexpr int64_t kStuckAlarmDelayMs = 20'000;
+constexpr int64_t kResumeDelayMs = kHeartbeatTimeout.count();
 // A status rounds a position to a percent.
 constexpr float kPositionTolerance = 0.015F;
 
@@ -227,10 +228,14 @@ void follow_positions(uint32_t actuator, const Immobility& immobility, ActuatorL
   }
   const std::optional<float> last_position = measured.back().position;
   replace_settings(range, std::move(measured), log.commands);
-  // A driven actuator does not resume its earlier setting after a release.
+  // A driven actuator does not resume its earlier setting after a release, and soon gets a command. One that
+  // gets none went to the hardware during the lockout, which no record shows.
   const auto resumed = std::ranges::lower_bound(log.commands, range.to_ms, {}, &ActuatorSetting::time_ms);
   if (immobility.is_lockout && resumed != log.commands.end() && resumed->position) {
-    *resumed = {range.to_ms, actuator, last_position};
+    const auto next_command = std::next(resumed);
+    const bool is_driven =
+        next_command != log.commands.end() && next_command->time_ms - range.to_ms <= kResumeDelayMs;
+    *resumed = {range.to_ms, actuator, is_driven ? last_position : std::nullopt};
   }
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "model/city/conduit_gates.h"
+#include "model/city/input_limits.h"
 #include "model/city/sites_file.h"
 #include "model/city/text.h"
 
@@ -40,7 +41,8 @@ class SiteRestorer {
     if (is_removed) {
       city_.sites.push_back({.name = recorded.name,
                              .node = *node,
-                             .max_depth_m = config.max_depth_m,
+                             .max_depth_m = std::min<double>(
+                                 config.max_depth_m, std::max(city_.depth_limits_m[*node], kMinSiteDepthM)),
                              .is_gateway = config.is_gateway,
                              .mode = config.mode});
       has_changes = true;

@@ -1,6 +1,8 @@
 #include "analysis/replay/replay_run.h"
 
 #include <cmath>
+#include <map>
+#include <utility>
 
 #include "platform/support/temporary_directory.h"
 #include "simulation/harness/plant_recorder.h"
@@ -59,54 +61,72 @@ class SettingPlayer {
   uint32_t sequence_ = 0;
 };
 
-// Keeps the actuator of `order` at the position of `setting` during `range`. A safety limit suspends an
-// override, so an immobile actuator is also locked out once it has got there.
-void append_orders(OperatorEvent order, const ActuatorSetting& setting, TimeRange range, double stroke_s,
-                   std::vector<OperatorEvent>& orders) {
+// Appends the orders that give the actuator of `order` each position of its `settings`, until the next. A
+// safety limit suspends an override, so an immobile actuator is also locked out once it has got there.
+void append_orders(OperatorEvent order, std::span<const ActuatorSetting> settings, double stroke_s,
+                   int64_t run_end_ms, std::vector<OperatorEvent>& orders) {
   constexpr int64_t kDeliveryMs = 60'000;
+  constexpr float kPositionTolerance = 0.015F;
   const auto append_order = [&](OperatorAction action, int64_t time_ms) {
     order.action = action;
     order.time_s = static_cast<double>(time_ms) / 1000;
     orders.push_back(order);
   };
-  const int64_t lockout_ms = range.from_ms + kDeliveryMs + convert_to_ms(stroke_s);
-  const int64_t release_ms = range.to_ms - kDeliveryMs;
-  const bool is_locked_out = setting.cause >= SettingCause::kImmobile && lockout_ms < release_ms;
-  if (is_locked_out) {
-    append_order(OperatorAction::kLockout, lockout_ms);
-    append_order(OperatorAction::kRelease, release_ms);
-  }
-  order.setting = setting.position.value_or(0);
-  for (int64_t time_ms = range.from_ms; time_ms < (is_locked_out ? lockout_ms : range.to_ms);
-       time_ms += kMaxOverrideMs) {
-    order.for_s = static_cast<double>(std::min<int64_t>(range.to_ms - time_ms, kMaxOverrideMs)) / 1000;
-    append_order(OperatorAction::kOverride, time_ms);
+  const auto get_start_ms = [&](size_t index) {
+    return index < settings.size()
+               ? std::clamp<int64_t>(settings[index].time_ms + kReplayLeadMs, 0, run_end_ms)
+               : run_end_ms;
+  };
+  float last_position = NAN;
+  for (size_t index = 0; index < settings.size(); ++index) {
+    const int64_t start_ms = get_start_ms(index);
+    const int64_t end_ms = get_start_ms(index + 1);
+    const float position = settings[index].position.value_or(NAN);
+    if (start_ms == end_ms) {
+      continue;
+    }
+    const bool is_in_position =
+        std::abs(position - std::exchange(last_position, position)) <= kPositionTolerance;
+    if (std::isnan(position)) {
+      continue;
+    }
+    const int64_t lockout_ms = start_ms + (is_in_position ? 0 : kDeliveryMs + convert_to_ms(stroke_s));
+    // An override is refused until the release before it has arrived.
+    const bool has_successor = index + 1 < settings.size() && settings[index + 1].position;
+    const int64_t release_ms = end_ms - (has_successor ? kDeliveryMs : 0);
+    const bool is_locked_out = settings[index].cause >= SettingCause::kImmobile && lockout_ms < release_ms;
+    order.setting = position;
+    for (int64_t time_ms = start_ms; time_ms < (is_locked_out ? lockout_ms : end_ms);
+         time_ms += kMaxOverrideMs) {
+      order.for_s = static_cast<double>(std::min<int64_t>(
+                        end_ms - time_ms + (has_successor ? kDeliveryMs : 0), kMaxOverrideMs)) /
+                    1000;
+      append_order(OperatorAction::kOverride, time_ms);
+    }
+    if (is_locked_out) {
+      append_order(OperatorAction::kLockout, lockout_ms);
+      append_order(OperatorAction::kRelease, release_ms);
+    }
   }
 }
 
-// Each of `settings` holds until the next one of its actuator.
 std::vector<OperatorEvent> convert_to_orders(const City& city, std::span<const ActuatorSetting> settings) {
-  std::vector<OperatorEvent> templates;  // By actuator.
-  for (SiteIndex site = 0; site < city.sites.size(); ++site) {
-    for (uint8_t index = 0; const DrivenLink& actuator : city.sites[site].actuators) {
-      templates.push_back({.asset = city.model.links[actuator.link].name,
-                           .by = "replay",
-                           .site = site,
-                           .actuator_index = index++});
-    }
+  std::map<uint32_t, std::vector<ActuatorSetting>> actuator_settings;
+  for (const ActuatorSetting& setting : settings) {
+    actuator_settings[setting.actuator].push_back(setting);
   }
   // After the run, so that no release falls within it.
-  std::vector<int64_t> end_times_ms(templates.size(), convert_to_ms(city.model.options.duration_s + 3600));
+  const int64_t end_ms = convert_to_ms(city.model.options.duration_s + 3600);
   std::vector<OperatorEvent> orders;
-  for (const ActuatorSetting& setting : std::views::reverse(settings)) {
-    const OperatorEvent& order = templates.at(setting.actuator);
-    int64_t& end_ms = end_times_ms[setting.actuator];
-    const int64_t start_ms = std::clamp<int64_t>(setting.time_ms + kReplayLeadMs, 0, end_ms);
-    if (setting.position) {
-      append_orders(order, setting, {start_ms, end_ms},
-                    city.sites[order.site].actuators[order.actuator_index].limits.gate_stroke_s, orders);
+  uint32_t actuator_number = 0;
+  for (SiteIndex site = 0; site < city.sites.size(); ++site) {
+    for (uint8_t index = 0; const DrivenLink& actuator : city.sites[site].actuators) {
+      append_orders({.asset = city.model.links[actuator.link].name,
+                     .by = "replay",
+                     .site = site,
+                     .actuator_index = index++},
+                    actuator_settings[actuator_number++], actuator.limits.gate_stroke_s, end_ms, orders);
     }
-    end_ms = start_ms;
   }
   return orders;
 }
