@@ -17,4 +17,9 @@ Readers avoid a store with which fewer than half as many sites agree as with ano
 
 **Tests.** `PeerCopyTest.AHistorianWithAWrongClockMisdatesNoLevelAndMeasuresNoLead` and `StoreSelectorTest.AReaderPrefersTheClockWithWhichTheSitesAgree`, seen to fail without the fix.
 
-**Left open.** A historian that has reached no peer since its start has only its own clock, like an only historian, and its peers later copy what it dated meanwhile (`KnownBugAWrongClockWithoutAPeerMisdatesLevelsInEveryStore`). A site with a wrong clock is not corrected by an outvoted historian, so its levels are stored under both dates.
+**A regression (YS1), and a gap (YS3).** A tester cut the power of the sites and of one historian, whose clocks then resumed 900 s behind. They outvoted the right historian, and `report` was 890 s early. One site could also win 1 to 0.
+Now a site also votes for a historian that has measured its error, or that saw its clock change across its boot, and readers count such sites too. Most sites must have voted. Until then a historian whose peer differs corrects nothing,
+which ends the false levels in the first seconds of a clock that is behind. After a step of its clock, it assumes that the peers differ by that step until they answer.
+The tests are `SitesThatBootWithAPeersWrongClockOutvoteNoRightHistorian` and `AClockThatIsSetBackMisdatesNoLevelBeforeThePeerAndTheSitesAnswer`. They were not run without the fix. Two of the tester's three scripts failed here without it, and all three pass with it.
+
+**Left open.** A right historian that itself restarts during such a power cut is still outvoted: nothing then shows whose clock moved. A historian that has reached no peer since its start has only its own clock, like an only historian, and its peers later copy what it dated meanwhile (`KnownBugAWrongClockWithoutAPeerMisdatesLevelsInEveryStore`). A site with a wrong clock is not corrected by an outvoted historian, so its levels are stored under both dates.

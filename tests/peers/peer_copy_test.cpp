@@ -50,6 +50,7 @@ class PeerCopyTest : public testing::TestWithParam<std::string> {
                 },
             .boot_ms = get_clock_ms(index),
             .replica_block_count = 0,
+            .clock_step_ms = clock_step_ms,
             .historian_index = index,
             .peer_indices = list_peer_indices(index),
             .send_to_peer =
@@ -241,6 +242,7 @@ class PeerCopyTest : public testing::TestWithParam<std::string> {
   double loss = 0;
   int64_t now_ms = 7'200'000;
   int64_t reading_ml = 0;
+  int64_t clock_step_ms = 0;  // For start_historian.
   uint32_t boot_count = 0;
 };
 
@@ -569,6 +571,7 @@ TEST_P(PeerCopyTest, ALevelIsCopiedWhateverThePeersClockShows) {
 }
 
 TEST_P(PeerCopyTest, AHistorianWithAWrongClockMisdatesNoLevelAndMeasuresNoLead) {
+  catalogue[1].is_retired = true;  // So that the gateway is a majority.
   now_ms = 20'000'000;
   start_historian(0);
   uint32_t level_count = 0;
@@ -585,6 +588,39 @@ TEST_P(PeerCopyTest, AHistorianWithAWrongClockMisdatesNoLevelAndMeasuresNoLead) 
       EXPECT_EQ(query_store(index, "SELECT count(*) FROM level_rows"), level_count) << lead_ms;
       EXPECT_EQ(query_store(index, "SELECT count(*) FROM clock_steps WHERE step_ms = 0"), 1) << lead_ms;
     }
+  }
+}
+
+TEST_P(PeerCopyTest, SitesThatBootWithAPeersWrongClockOutvoteNoRightHistorian) {
+  catalogue[1].is_retired = true;
+  start_historian(0);
+  const auto send_stamped_level = [&](uint32_t depth_mm, uint32_t epoch) {
+    const Status status{
+        .depth_mm = depth_mm,
+        .progress = UploadProgress{.last_key = {epoch, 1}, .historian_boot = polled_rounds[0]}};
+    send_status(0, {0, get_clock_ms(1), status, true});
+    EXPECT_EQ(query_store(0, fmt::format("SELECT time_ms FROM level_rows WHERE depth_mm = {}", depth_mm)),
+              now_ms);
+  };
+  send_stamped_level(1, 1);
+  // A power cut stops the clocks of the site and of the second historian.
+  now_ms += 1'000'000;
+  clock_leads_ms[1] = -900'000;
+  start_historian(1);
+  run_ticks(2);
+  send_stamped_level(2, 2);
+  start_historian(0);
+  run_ticks(2);
+  send_stamped_level(3, 2);
+}
+
+TEST_P(PeerCopyTest, AClockThatIsSetBackMisdatesNoLevelBeforeThePeerAndTheSitesAnswer) {
+  clock_leads_ms[1] = clock_step_ms = -900'000;
+  start_historian(1);
+  for (const uint32_t depth_mm : {1, 2}) {
+    send_status(1, {0, now_ms, Status{depth_mm}});
+    EXPECT_EQ(query_store(1, "SELECT max(time_ms) FROM level_rows"), now_ms);
+    run_ticks(2);
   }
 }
 

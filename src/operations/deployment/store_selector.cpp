@@ -5,7 +5,7 @@
 
 #include "core/protocol/status_frame.h"
 #include "services/historian/historian_reader.h"
-#include "services/historian/store/clock_step_table.h"
+#include "services/historian/ingest/clock_vote.h"
 #include "services/historian/store/store_identity.h"
 
 namespace stormmesh {
@@ -26,10 +26,13 @@ std::optional<StoreHealth> read_health(const StoreLocation& location, uint32_t d
     const Completeness completeness = reader.read_completeness();
     StoreHealth health{.heartbeat_ms = completeness.heartbeat_ms,
                        .is_catching_up = completeness.is_catching_up};
-    for (const SiteStatus& status : reader.read_statuses()) {
+    const std::vector<SiteStatus> statuses = reader.read_statuses();
+    const std::vector<int64_t> leads_ms = read_last_leads_ms(reader.get_database(), statuses.size());
+    for (auto lead_ms = leads_ms.begin(); const SiteStatus& status : statuses) {
       health.status_times_ms.push_back(status.time_ms ? *status.time_ms + status.clock_lead_ms : 0);
       health.agreeing_clock_count +=
-          status.time_ms && std::abs(status.clock_lead_ms) < kMinClockStepMs ? 1 : 0;
+          status.time_ms && is_lead_explained(status.clock_lead_ms, *lead_ms) ? 1 : 0;
+      ++lead_ms;
       health.is_unreachable.push_back(status.reachability != Reachability::kReachable);
     }
     return health;
@@ -80,7 +83,8 @@ size_t select_best_store(std::span<const std::optional<StoreHealth>> stores, siz
       if (store && other && other->is_advancing == store->is_advancing) {
         is_older |= has_older_heartbeat(*store, *other, clock_speed);
         is_cut_off |= lacks_statuses(*store, *other);
-        has_wrong_clock |= other->agreeing_clock_count > 2 * store->agreeing_clock_count;
+        has_wrong_clock |= other->agreeing_clock_count > 2 * store->agreeing_clock_count &&
+                           2 * other->agreeing_clock_count > other->status_times_ms.size();
         missed_count = std::max(missed_count, count_missed_sites(*store, *other));
       }
     }

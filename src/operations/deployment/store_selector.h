@@ -23,7 +23,7 @@ struct StoreHealth {
   // By site. The times are on each site's own clock, so they are the same in all stores.
   std::vector<int64_t> status_times_ms;
   std::vector<bool> is_unreachable;
-  size_t agreeing_clock_count = 0;  // Of the sites whose clocks agree with its historian's.
+  size_t agreeing_clock_count = 0;  // Of the sites; see is_lead_explained.
 };
 
 enum class StoreUse : uint8_t {

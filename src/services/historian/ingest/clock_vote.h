@@ -1,48 +1,45 @@
-// A historian corrects the sites' dates by its own clock, and its peers copy the results. So it must not do
-// that while more sites agree with a peer's clock than with its own.
+// A historian corrects the sites' dates by its own clock, and its peers copy the results. So while a peer's
+// clock differs, the sites decide whether it may.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
-#include <cstdlib>
-#include <map>
-#include <utility>
+#include <optional>
 #include <vector>
 
-#include "services/historian/store/clock_step_table.h"
+#include "services/historian/store/catalogue.h"
+#include "services/historian/store/database.h"
 
 namespace stormmesh {
+
+// By site: the lead that was measured for its last boot, or 0.
+std::vector<int64_t> read_last_leads_ms(Database& database, size_t site_count);
+
+// Whether a site's `lead_ms` shows no error of the historian's clock.
+bool is_lead_explained(int64_t lead_ms, int64_t measured_lead_ms);
 
 // Each lead is that of another clock over this historian's.
 class ClockVote {
  public:
-  void set_peer_leads(std::vector<int64_t> leads_ms) {
-    peer_leads_ms_ = std::move(leads_ms);
-    std::erase_if(peer_leads_ms_, [](int64_t lead_ms) { return std::abs(lead_ms) < kMinClockStepMs; });
-    count_votes();
-  }
+  ClockVote(Database& database, const Catalogue& catalogue);
 
-  void set_site_lead(SiteIndex site, int64_t lead_ms) {
-    site_leads_ms_[site] = lead_ms;
-    count_votes();
-  }
+  void set_peer_leads(std::vector<int64_t> leads_ms);
+  void set_site_lead(SiteIndex site, uint32_t epoch, int64_t lead_ms);
 
+  // Whether a peer's clock differs, and most votes are only for that one, or most sites have yet to vote.
   bool is_outvoted() const { return is_outvoted_; }
 
  private:
-  void count_votes() {
-    const auto count_agreeing_sites = [this](int64_t lead_ms) {
-      return std::ranges::count_if(site_leads_ms_, [&](const auto& entry) {
-        return std::abs(entry.second - lead_ms) < kMinClockStepMs;
-      });
-    };
-    is_outvoted_ = std::ranges::any_of(peer_leads_ms_, [&](int64_t lead_ms) {
-      return count_agreeing_sites(lead_ms) > count_agreeing_sites(0);
-    });
-  }
+  struct Voter {
+    int64_t measured_lead_ms = 0;  // The error of its own clock.
+    std::optional<int64_t> lead_ms;
+    uint32_t epoch = 0;
+  };
 
+  void count_votes();
+
+  std::vector<Voter> voters_;  // By site.
+  size_t quorum_;
   std::vector<int64_t> peer_leads_ms_;  // Only those of clocks that differ.
-  std::map<SiteIndex, int64_t> site_leads_ms_;
   bool is_outvoted_ = false;
 };
 

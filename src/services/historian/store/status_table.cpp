@@ -46,7 +46,8 @@ StatusTable::StatusTable(Database& database, const Catalogue& catalogue)
     : catalogue_(catalogue),
       rows_(read_status_rows(database)),
       sites_(rows_.size()),
-      blocks_(rows_.size() / kBlockSiteCount + 1) {}
+      blocks_(rows_.size() / kBlockSiteCount + 1),
+      clock_vote_(database, catalogue) {}
 
 void StatusTable::follow_clock(int64_t boot_ms, int64_t step_ms) {
   boot_ms_ = boot_ms;
@@ -239,7 +240,7 @@ void StatusTable::add_status(const ReceivedEntry& received, const Status& status
     // Without a stamp, a clock that is behind looks like a delay.
     if (status.progress && received.earliest_ms) {
       const int64_t stamp_lead_ms = received.entry.time_ms - *received.earliest_ms;
-      clock_vote_.set_site_lead(site, stamp_lead_ms);
+      clock_vote_.set_site_lead(site, status.progress->last_key.epoch, stamp_lead_ms);
       if (!clock_vote_.is_outvoted()) {
         clock_steps_.add_lead(received.time_ms, site, status.progress->last_key.epoch, row.clock_lead_ms,
                               stamp_lead_ms);

@@ -1,0 +1,75 @@
+#include "services/historian/ingest/clock_vote.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "services/historian/store/clock_step_table.h"
+
+namespace stormmesh {
+namespace {
+
+bool are_leads_equal(int64_t lead_ms, int64_t other_lead_ms) {
+  return lead_ms > other_lead_ms - kMinClockStepMs && lead_ms < other_lead_ms + kMinClockStepMs;
+}
+
+}  // namespace
+
+std::vector<int64_t> read_last_leads_ms(Database& database, size_t site_count) {
+  std::vector<int64_t> leads_ms(site_count);
+  for (Statement query(database,
+                       "SELECT site_id, (SELECT step_ms FROM clock_steps WHERE site_id = sites.site_id "
+                       "ORDER BY epoch DESC LIMIT 1) FROM sites");
+       query.step();) {
+    if (const auto site = query.get<size_t>(0); site < site_count) {
+      leads_ms[site] = query.get(1);
+    }
+  }
+  return leads_ms;
+}
+
+bool is_lead_explained(int64_t lead_ms, int64_t measured_lead_ms) {
+  return are_leads_equal(0, lead_ms) || are_leads_equal(measured_lead_ms, lead_ms);
+}
+
+ClockVote::ClockVote(Database& database, const Catalogue& catalogue)
+    : quorum_(std::ranges::count(catalogue, false, &CatalogueSite::is_retired) / 2 + 1) {
+  for (const int64_t lead_ms : read_last_leads_ms(database, catalogue.size())) {
+    voters_.push_back({lead_ms});
+  }
+}
+
+void ClockVote::set_peer_leads(std::vector<int64_t> leads_ms) {
+  peer_leads_ms_ = std::move(leads_ms);
+  std::erase_if(peer_leads_ms_, [](int64_t lead_ms) { return are_leads_equal(0, lead_ms); });
+  count_votes();
+}
+
+void ClockVote::set_site_lead(SiteIndex site, uint32_t epoch, int64_t lead_ms) {
+  Voter& voter = voters_[site];
+  // The historian's clock is not set during its boot, so a change across the site's boot is the site's.
+  if (epoch != voter.epoch && voter.lead_ms && is_lead_explained(*voter.lead_ms, voter.measured_lead_ms)) {
+    voter.measured_lead_ms = lead_ms;
+  }
+  voter.lead_ms = lead_ms;
+  voter.epoch = epoch;
+  count_votes();
+}
+
+void ClockVote::count_votes() {
+  is_outvoted_ = std::ranges::any_of(peer_leads_ms_, [&](int64_t peer_lead_ms) {
+    size_t vote_count = 0;
+    size_t opposing_count = 0;
+    for (const Voter& voter : voters_) {
+      if (voter.lead_ms) {
+        ++vote_count;
+        opposing_count += are_leads_equal(*voter.lead_ms, peer_lead_ms) &&
+                                  !is_lead_explained(*voter.lead_ms, voter.measured_lead_ms)
+                              ? 1
+                              : 0;
+      }
+    }
+    return vote_count < quorum_ || 2 * opposing_count > vote_count;
+  });
+}
+
+}  // namespace stormmesh
