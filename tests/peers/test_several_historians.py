@@ -72,6 +72,7 @@ def test_a_second_historian_joins_and_carries_on_when_the_first_is_destroyed(
     pilot.send_order("lockout", "G_R2")
     pilot.send_order("release", "G_N3")
     wait_until(lambda: "historian_down" in list_alarms(fetch_dashboard))
+    wait_until(lambda: json.loads(fetch_dashboard("/api/state"))["silent_historians"] == ["historian"])
     assert json.loads(fetch_dashboard("/api/state"))["phase"] in ("running", "catching_up")
 
     records = query_store(pilot, "historian-2", RECORDS)

@@ -475,6 +475,8 @@ export interface Alarm {
 }
 
 export interface LiveState {
+  /** The names behind the alarm `historian_down`. */
+  silent_historians?: string[];
   phase: "waiting" | "catching_up" | "running" | "stalled" | "ended";
   problem: string;
   /** The sites whose records the historian may still lack. */

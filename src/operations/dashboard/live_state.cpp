@@ -3,9 +3,12 @@
 #include <algorithm>
 #include <array>
 
+#include "core/protocol/endpoint.h"
 #include "operations/dashboard/alarms.h"
+#include "operations/deployment/field_settings.h"
 #include "platform/support/input_error.h"
 #include "services/historian/meters/spill_totals.h"
+#include "services/historian/store/database.h"
 
 namespace stormmesh {
 namespace {
@@ -119,6 +122,12 @@ void read_data(const HistorianReader& reader, const City& city, bool is_deployme
   state.orders = std::move(orders.orders);
   state.order_counts = std::move(orders.counts);
   state.store_alarms = reader.read_store_alarms();
+  const int64_t silent_bits = query_integer(reader.get_database(), "SELECT silent_peer_bits FROM heartbeat");
+  for (size_t index = 0; index < kMaxHistorianCount; ++index) {
+    if ((silent_bits >> index & 1) != 0) {
+      state.silent_historians.push_back(get_historian_name(index));
+    }
+  }
   state.alarm_actions = reader.read_alarm_actions(
       select_current_alarm_actions(reader.get_database(), list_occurrence_patterns(state), state.time_ms));
 }

@@ -60,7 +60,8 @@ struct LiveState {
   std::map<OrderState, int64_t> order_counts;  // Of all orders.
   std::vector<ActiveOrderStatus> active_orders;
   std::vector<AlarmAction> alarm_actions;
-  std::vector<StoreAlarm> store_alarms;  // Active and cleared.
+  std::vector<StoreAlarm> store_alarms;        // Active and cleared.
+  std::vector<std::string> silent_historians;  // The names behind `historian_down`.
 };
 
 // `clock` is empty once the run has ended, and `liveness` then does not count.

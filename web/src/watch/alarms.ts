@@ -135,9 +135,12 @@ export class AlarmList {
   }
 
   /** A spill is named by its outfall, and then by the site that logs it. */
-  private createAssetLinks({ spills }: LiveState, alarm: Alarm): Child[] {
+  private createAssetLinks({ spills, silent_historians = [] }: LiveState, alarm: Alarm): Child[] {
     const { assets } = this.selection;
     const sites = listSites(alarm.occurrences);
+    if (alarm.alarm === "historian_down") {
+      return [silent_historians.join(", ") || "Another historian"];
+    }
     if (sites.length === 0) {
       return ["The historian"];
     }

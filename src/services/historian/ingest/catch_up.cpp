@@ -171,8 +171,9 @@ void CatchUp::write_heartbeat(int64_t now_ms) {
       });
   Statement(
       database_,
-      "UPDATE heartbeat SET time_ms = ?, is_catching_up = ?, awaited_peer_bits = ?, uncopied_peer_bits = ?")
-      .run(now_ms, is_catching_up_, awaited_peer_bits_, uncopied_peer_bits_);
+      "UPDATE heartbeat SET time_ms = ?, is_catching_up = ?, awaited_peer_bits = ?, uncopied_peer_bits = ?, "
+      "silent_peer_bits = ?")
+      .run(now_ms, is_catching_up_, awaited_peer_bits_, uncopied_peer_bits_, peer_copies_.silent_peer_bits);
 }
 
 bool CatchUp::is_heartbeat_due(int64_t now_ms) const { return now_ms >= heartbeat_ms_ + kHeartbeatPeriodMs; }

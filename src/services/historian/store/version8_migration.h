@@ -7,6 +7,7 @@ namespace stormmesh {
 inline constexpr const char* kVersion8Migration = R"sql(
 ALTER TABLE heartbeat ADD COLUMN restore_id BIGINT NOT NULL DEFAULT 0;
 ALTER TABLE heartbeat ADD COLUMN awaited_peer_bits INTEGER NOT NULL DEFAULT 0;
+ALTER TABLE heartbeat ADD COLUMN silent_peer_bits INTEGER NOT NULL DEFAULT 0;
 ALTER TABLE heartbeat ADD COLUMN level_horizon_ms BIGINT NOT NULL DEFAULT 0;
 ALTER TABLE heartbeat ADD COLUMN uncopied_peer_bits INTEGER NOT NULL DEFAULT 0;
 CREATE TABLE earliest_horizons(restore_id BIGINT NOT NULL, horizon_ms BIGINT NOT NULL);
