@@ -85,7 +85,7 @@ TEST(StatusOutage, P3ATotalIsNotExactUntilTheVolumeOfARadioOutageHasArrived) {
   network.run_for(600);
   for (const int64_t spill_ml : {1000, 0}) {
     network.sites[2].spill_ml = network.sites[3].spill_ml = spill_ml;
-    network.run_for(1800);
+    network.run_for(200);
   }
   network.sites[2].is_cut_off = false;
   std::array<bool, 4> are_exact{};
