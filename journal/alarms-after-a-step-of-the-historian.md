@@ -12,3 +12,4 @@ Moving the starts too was rejected, by reasoning: an acknowledgement names its o
 **Cost.** Such an alarm is listed with a start after its end.
 
 **Test.** `StatusTableTest.NoAlarmEndsInTheFutureAfterTheHistoriansClockIsSetBack`.
+Each new test was seen to fail with the fix undone. The tester's script exits 0 with it.

@@ -9,3 +9,4 @@
 **Fix.** That branch now holds only the alerts whose site has no `site_reporting` series, which are those of the store, and all in an outage. Another branch already holds those of a site that no historian hears.
 
 **Test.** `test_an_alert_ends_while_a_historian_that_hears_its_site_is_catching_up`.
+Each new test was seen to fail with the fix undone. The tester's script exits 0 with it.

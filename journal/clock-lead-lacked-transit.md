@@ -28,3 +28,4 @@ Its stamps are then too early, so each is only an upper bound of a lead. The tab
 **Cost.** One backhaul message for each return of a gateway.
 
 **Tests.** `P3AStampFromADelayedPollRaisesNoLead` and `AGatewayThatAnswersAgainGetsTheTime`. On the real programs the tester's script stored 655 s before the fix, and 595 s after each of three pauses with it.
+Each new test was seen to fail with the fix undone.

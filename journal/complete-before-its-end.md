@@ -14,3 +14,4 @@ So a complete row never covers time without a reading.
 **Cost.** `to_utc` can differ between the rows of a report up to the present, by up to 15 minutes.
 
 **A changed test.** `PeriodReport.APeriodWhoseEndNoReadingConfirmsIsProvisional` pinned `complete` true for such a period. It now expects false, and its name ends in `AndIncomplete`. `ARowUpToThePresentEndsAtItsLastReading` is new.
+Each new test was seen to fail with the fix undone.

@@ -12,7 +12,7 @@ equals that step, as a status of that boot would have, and the run of equal lead
 **Rejected, by reasoning.** Clearing a lead whenever the next boot has none also clears a true one, when a site's clock is corrected while its controller is down.
 
 **If the historian's machine reboots for the correction,** the monotonic clock shows no step. A running boot does: its stored lead was the step, if it agrees with the historian within an hour of the restart.
-The same lead is then cleared at every site, for the last boot that was measured before the restart. Leads under 60 s are left, since drift can give those. The test is `RebootedHistorianTest.P3ARunningBootClearsTheFalseLeadOfAnEndedBoot`.
+The same lead is then cleared at every site, for the last boot that was measured before the restart. Leads under 60 s are left, since drift can give those. The test is `RebootedHistorianTest.P3ARunningBootClearsTheFalseLeadOfAnEndedBoot`, which fails with that undone.
 
 **What remains.** No boot that was measured under the wrong clock may still run (`KnownBugALeadStaysIfNoBootThatWasMeasuredWithItStillRuns`). The store then has exactly what a site gives whose clock was wrong for one boot,
 and whose lead must stay. Telling them apart needs a stored history of the running boots' leads, which is a new table.

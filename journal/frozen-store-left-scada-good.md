@@ -13,3 +13,4 @@
 **Cost.** A read that is merely slower than 6 s now makes the values stale for a moment.
 
 **Test.** `NodeStateReader.AFrozenStoreMakesTheValuesStaleWithoutBlockingTheBridge`. The tester's script, on a real PostgreSQL, exited 1 before and 0 after.
+Each new test was seen to fail with the fix undone.

@@ -9,3 +9,4 @@
 **Fix.** A spill ends no later than its last reading with a volume. That also repairs stored logs, which a wider age in the record would not.
 
 **Test.** `Metering.APauseOfDaysBeforeTheStopDoesNotLengthenASpill`.
+Each new test was seen to fail with the fix undone. The tester's script exits 0 with it.

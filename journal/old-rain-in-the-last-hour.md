@@ -11,3 +11,4 @@
 **Cost.** One query for each earlier boot among a gauge's records of the last hour.
 
 **Test.** `PeriodReport.TheLastHoursRainIsDatedByTheClockOfItsOwnBoot`.
+Each new test was seen to fail with the fix undone. The tester's script exits 0 with it.

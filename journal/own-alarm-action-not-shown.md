@@ -15,3 +15,4 @@
 **Cost.** An action takes 1 s while a historian is down.
 
 **Test.** `AlarmClient.ReturnsOnlyOnceEachHistorianHasStoredTheAction`. The tester's script had 4 stale reads in 200 before, and none after.
+Each new test was seen to fail with the fix undone.

@@ -13,4 +13,4 @@ The old script read `time_ms`, and is deleted.
 
 **What remains.** The column has no lead for a boot that the historian never heard, which a report estimates from the order of the log. The ages at which levels are thinned are still fixed; a setting would be a new feature.
 
-**Test.** `RainView.BothViewsCorrectTheDateOfAWrongClock`, on both stores.
+**Test.** `RainView.BothViewsCorrectTheDateOfAWrongClock`, on both stores. It was not run without the fix, where the column does not exist.

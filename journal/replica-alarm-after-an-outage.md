@@ -12,3 +12,4 @@ Clearing it in the historian at the return was rejected, by reasoning: the same 
 **Cost.** A replica that really has failed pages 7 minutes after such a return.
 
 **Test.** `AlarmsTest.AReplicaThatFailedInItsGatewaysOutageIsNoAlarmUnlessItStaysFailed`.
+Each new test was seen to fail with the fix undone. The tester's script exits 0 with it.

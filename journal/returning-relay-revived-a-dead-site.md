@@ -12,3 +12,4 @@ Keeping `cut_off` until a status arrives was rejected, by reasoning: without its
 **Cost.** After an outage a site is stale until its next status. Its lockouts are still shown as confirmed in that time.
 
 **Test.** `NodeStateTest.ASiteIsStaleAfterAnOutageUntilItsNextStatus`.
+Each new test was seen to fail with the fix undone. The tester's script exits 0 with it.

@@ -19,3 +19,4 @@ Comparing the stored log with the status's last key was rejected, by reasoning: 
 **Cost.** After any outage, a dry outfall's total is a lower bound for up to 13 minutes. An outage that nobody has reported yet cannot mark a total.
 
 **Test.** `StatusOutage.P3ATotalIsNotExactUntilTheVolumeOfARadioOutageHasArrived`, for the site without a radio and the one behind it.
+Each new test was seen to fail with the fix undone. Its first version passed, because an outage of over 30 minutes is marked anyway.

@@ -12,7 +12,7 @@ gauge. Without `revoke` it has the whole rain and 100%.
 **Cause.** As in TT6; here `analysis/report/deployment_report.cpp:60` reads the state.
 
 **Fix.** The report and the dashboard leave out a gauge that the catalogue has retired. A second cause was behind the script's wait of a day: any gauge with a record within a day of the period entered its mean with 0 mm,
-also one that was removed before the period or first mapped after it. A gauge now needs a record in the period or on both sides of it, or must be mapped and have an earlier one.
+also one that was removed before the period or first mapped after it (XT7). A gauge now needs a record in the period or on both sides of it, or must be mapped and have an earlier one.
 
 **Cost.** A site that is revoked and not yet replaced no longer lowers the coverage of later periods.
 

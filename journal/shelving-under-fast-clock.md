@@ -25,3 +25,4 @@ It checks every 10 s, and only the rows that it saw at the previous check, becau
 **Cost.** The operator has to shelve again after a correction. While two historians' clocks differ by over 30 s, a shelving holds at only one of them, so its alarm keeps paging.
 
 **Test.** `Stores.AShelvingThatIsDatedInTheFutureEndsAndNeverTakesEffect`, on both stores. The tester's script exited 1 before and 0 after.
+Each new test was seen to fail with the fix undone.

@@ -15,6 +15,6 @@ An age makes that independent of the historian's clock. `StormmeshMissedAlarm` f
 
 **What remains.** A `medium` alarm that has ended does not page. SCADA still has no store and forward, although `Volume` catches up. Both would be new features.
 
-**Tests.** `test_a_spill_that_begins_and_ends_while_the_historian_is_down_pages` has the real Prometheus and Alertmanager, and two tests in `test_paging_rules.py` check that no spill pages twice. The old script looked for `active_alarm`, and is deleted.
+**Tests.** `test_a_spill_that_begins_and_ends_while_the_historian_is_down_pages` has the real Prometheus and Alertmanager, and two tests in `test_paging_rules.py` check that such a spill pages once; that fails with the old rules. The old script looked for `active_alarm`, and is deleted.
 
 **A changed test.** `test_an_overflow_without_a_meter_has_an_alarm_a_duration_and_a_count` required that no series names the outfall after its spill. The new one does, so it now requires that of the counter.

@@ -11,3 +11,4 @@
 **Cost.** During a `log_failure`, `Spilling` is null instead of false.
 
 **Test.** `SpillWitness.ATotalIsNotExactWhileOnlyStatusesArrive`.
+Each new test was seen to fail with the fix undone. The tester's script exits 0 with it.
