@@ -10,6 +10,11 @@
 
 **Fix.** A boot adds the forward steps of the shutdown records to the end of the logged revocation.
 
-**What remains.** A clock that is set forward while the controller is down leaves no such record, and still shortens the revocation.
+A clock that is set forward while the controller is down leaves no such record. The PLC times its last change by itself, so a boot compares that with the date of the last setting in the log, as the wear of gates already did.
+Without such a setting, the time since the last record does not count at all.
 
-**Test.** `RainPermitTest.ARevocationOutlastsAForwardStepOfTheClock`. The tester's script exits 0.
+Never counting that time was simpler, but would prolong a revocation at each ordinary reboot.
+
+**Cost.** A site that has never set an actuator, or whose PLC has restarted too, stays revoked for up to 30 minutes after a long outage.
+
+**Tests.** `RainPermitTest.ARevocationOutlastsAForwardStepOfTheClock` and `OnlyTheTimersOfThePlcShow*`. The tester's script exits 0.

@@ -1,7 +1,5 @@
 # A level gauge that fails to 0 through its damping, or during a restart, is trusted for 300 s (TC4)
 
-**Status.** Open.
-
 **Found by** a tester, at c8044460. Severity: medium. Source paths are under `src/`.
 
 **Promises.** SAF3 (frozen level), SAF4, PLC4 ("constant for 75 s"); docs/promises.md limits a stuck sensor's effect to 75 s.
@@ -11,4 +9,10 @@ its heartbeat. The gate stays throttled for **about 300 s, past the limit of 3.0
 
 **Cause.** `core/controller/safety/sensor_monitor.h:49` sets `has_dropped_to_zero_` only if the last step to 0 exceeds 0.5 m, and a boot has no previous reading. A zero then needs 60 repeats (line 22).
 
-**Script.** `tests/known_bugs/scripts/zero_level_is_trusted.py`, also with `--restart`.
+**Fix.** While the site drives an actuator, a zero gets the 15 repeats of any other level if it comes within 12 readings of a depth over 0.25 m, or of a boot. Once the noise has interrupted the zeros, they get 60 again.
+
+Allowing 15 repeats after any fall was rejected without a run. An empty node reads zero 15 times in a row with probability 0.0005, so a manhole below a pump with 100 runs a day would be suspect every three weeks.
+
+**What remains.** A gauge that needs over a minute from 0.25 m to zero is drifting, and its zero is trusted for 300 s.
+
+**Tests.** `FailedGaugeTest.*`.

@@ -1,7 +1,5 @@
 # An old disk image restores a withdrawn file at a site without a control block (VC3)
 
-**Status.** Open.
-
 **Found by** a tester of the fix in [version-in-the-plc](version-in-the-plc.md). It is no regression: the fix of CT1 is incomplete.
 
 **Promises.** AUD2, BR6.
@@ -11,4 +9,19 @@ Such sites make the offers and hold the branches' shares. With a control block t
 
 **Cause.** The file's version is kept only in the control block (`store_config_mark` in `core/plc/plc_io.cpp`), which `platform/configuration/plc_settings.cpp` requires only where actuators are commanded.
 
-**Script.** `tests/known_bugs/scripts/old_disk_at_site_without_control_block.py`
+**Fix.** A site already announces its epoch to each historian, before a boot and every 25 s. The request now has its file's version, and the answer the latest one that the historian has stored (`config_versions`).
+A site with an earlier file acts as with a later mark in its PLC. A file that a rollout installs replaces even a later version, so a stolen controller cannot keep its successor out of control.
+This also covers an old file from the shadow phase, which reads no mark (XK2, found by a tester), and an old disk beside a new PLC.
+
+| option | why not |
+| --- | --- |
+| Require a control block everywhere | Released deployments without one would stop, and a shadow site writes nothing. |
+| List each site's version in the historian's file | Every `apply` would change that file, and so fail while a historian is down. |
+| Tell the neighbours | A new frame field, and disk state at each of them. |
+
+**What remains.** A site without a control block that has no direct path to a historian, or boots while all are down, controls by the old file until one answers. The table is not in a backup; running sites fill it again within 25 s.
+A site with an old file in mode `shadow` has the alarm, but takes no lockout until `apply`.
+
+**Cost.** Five bytes in a request, four in an answer, and a table in store format 8.
+
+**Test.** `test_a_site_without_a_control_block_learns_from_the_historian_that_its_file_is_withdrawn`, which also restarts the historian.

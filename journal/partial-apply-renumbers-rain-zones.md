@@ -1,7 +1,5 @@
 # After an incomplete `apply` that adds a rain gauge, a site is not revoked in a cloudburst (TT1)
 
-**Status.** Open.
-
 **Found by** a tester, at c8044460. Severity: high. Source paths are under `src/`.
 
 **Promises.** CTL14; DEP4 ("that state is safe").
@@ -15,4 +13,11 @@ old `covering_zones` names other gauges. The planner does not keep installed zon
 shares (`operations/deployment/rollout_order.cpp:47`). By the code, removing a gauge or making its site `local` renumbers zones too, and a
 complete `apply` has the same state for as long as a site waits for its prerequisites.
 
-**Script.** `tests/known_bugs/scripts/partial_apply_renumbers_rain_zones.py`
+**Fix.** The planner renumbers the zones after commissioning (`keep_installed_zones`). A gauge keeps its installed zone. A new one takes a zone that no installed file names, or with over 32 gauges shares that of its planned neighbour.
+A site with the old file then misses only the new gauge, as before the change.
+
+A version in each rain map was the alternative. It costs a byte in every frame, and sites with different versions would ignore each other's gauges for the whole rollout.
+
+**Cost.** With over 32 gauges, a site may be covered by more gauges than a new commissioning would give it.
+
+**Tests.** `RainGauges.AddingOneChangesTheZoneOfNoOther`, and `RainPlan.AnAddedGaugeMovesNoOtherEvenIfZonesAreShared`.

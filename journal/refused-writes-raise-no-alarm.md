@@ -1,7 +1,5 @@
 # A PLC that refuses writes raises no alarm at rest, while a lockout fails again and again (TC10)
 
-**Status.** Open.
-
 **Found by** a tester, at c8044460. Severity: low to medium. Source paths are under `src/`.
 
 **Promises.** ORD4, ALM1. No page promises this alarm in so many words.
@@ -10,4 +8,10 @@
 
 **Cause.** A write fault reaches only the diagnostics (`core/plc/plc_io.cpp:89`), and the trip detector counts only refused *set* commands (`core/controller/safety/command_issuer.cpp:130`).
 
-**Script.** `tests/known_bugs/scripts/refused_writes_raise_no_alarm.py`.
+**Fix.** Six cycles in a row with a failed write raise `plc_defect`, and the first without one clears it. The heartbeat or the synced key is written in each cycle, so this needs no order.
+
+`plc_failure` would mark the site's readings and totals as missing, although they are good. A defect that reboots the site into shadow mode would stop it for good, since a boot must write its count.
+
+**What remains.** A PLC that takes heartbeats and refuses only the command registers raises no alarm at rest.
+
+**Test.** `WriteProtectedPlc.RaisesAnAlarmAtRestUntilItTakesAWriteAgain`.

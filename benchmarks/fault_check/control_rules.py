@@ -9,7 +9,7 @@ from release_checks import check_releases
 from run_files import LeaseChange, group_by
 from safety_checks import check_safety
 
-from .record import PLANT_LEAD_MS, Record
+from .record import Record
 
 # Each controller dates its rows by its own clock, as in tests/rehearsal/check_rehearsal.py.
 CLOCK_TOLERANCE_MS = 3000
@@ -18,7 +18,7 @@ CLOCK_TOLERANCE_MS = 3000
 def check_limits(record: Record, findings: Findings) -> None:
     check_safety(record.scenario, record.run, findings)
     findings.add_note("ms was the oldest data behind a command, as the plant dates it",
-                      PLANT_LEAD_MS + max(actuation.data_age_ms for actuation in record.run.actuations))
+                      max(actuation.data_age_ms for actuation in record.run.actuations))
 
 
 def check_excess(rule: str, site: str, excesses_lps: list[tuple[int, float]], findings: Findings) -> None:

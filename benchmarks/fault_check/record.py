@@ -17,8 +17,7 @@ from scenario import Scenario
 from .history import Event, read_history
 from .layout import read_settings
 
-# Each period of a rehearsal's plant starts this long before the controllers read their PLCs. Its trace counts
-# `data_age_ms` from that start, and P1 counts from the reading.
+# Each period of a rehearsal's plant starts this long before the controllers read their PLCs.
 PLANT_LEAD_MS = 1500
 NO_PARENT = "65535"
 Key = tuple[str, int, int]
@@ -103,8 +102,6 @@ def read_record(directory: Path, duration_ms: int) -> Record:
         apply_snapshot(stores[snapshot["machine"]], snapshot)
     origin_ms = json.loads((directory / "plant/summary.json").read_text())["start_ms"] - PLANT_LEAD_MS
     run = Run([directory / "plant"], Findings(), origin_ms, duration_ms)
-    run.set_actuations([row._replace(data_age_ms=max(row.data_age_ms - PLANT_LEAD_MS, 0))
-                        for row in run.actuations])
     leases = read_leases(directory.glob("hosts/*/leases.csv"), events["storm"][0]["sites"], origin_ms)
     run.set_leases([change for change in leases if not change.branch],
                    [change for change in leases if change.branch])

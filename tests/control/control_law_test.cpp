@@ -50,6 +50,19 @@ TEST_P(EquipmentTest, P4ALoanIsUsedAndNotExceeded) {
   EXPECT_GT(tank.get_publication().flows.demand.get_max_flow_m3s(), 2 * kShareM3s);
 }
 
+// The relay passes on loans up to the capacity of its pipe, although it cannot see backwater.
+TEST(ControlLaw, KnownBugARelayWithASuspectGaugeOffersOnlyTheShares) {
+  SiteConfig config = make_tank_config({});
+  config.role = SiteRole::kRelay;
+  config.is_owner = false;
+  config.reach.default_offer_mlps = 1000;
+  config.reach.outlet_flow_m3s = 1;
+  ControllerStorage storage;
+  ControlLaw law(config, storage.reset());
+  law.observe({}, /*is_suspect=*/true, {});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(law.get_publication().offer_mlps, 1000U), "offer_mlps");
+}
+
 TEST_P(EquipmentTest, P4NothingIsReleasedWithNoAllocation) {
   tank.depth_m = 1.5F;
   tank.view.allocation_mlps = 0;

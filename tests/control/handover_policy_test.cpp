@@ -50,6 +50,32 @@ TEST_F(HandoverPolicyTest, HandsOverAfterTheTimeoutAndTakesOverAfterUninterrupte
   EXPECT_FALSE(is_handed_over_after(300));
 }
 
+TEST_F(HandoverPolicyTest, BootsInQuickSuccessionShareOneWaitForAGrant) {
+  view = {.is_awaiting_first_grant = true};
+  has_low_inflow = true;
+  // Each boot logs `mode`, and then waits for 4 minutes. Returns how many of ten end with the gate driven.
+  const auto count_driving_boots = [&](OperatingMode mode, int64_t down_ms) {
+    TestDisk disk;
+    gate.is_driven = true;
+    int count = 0;
+    for (uint32_t epoch = 1; epoch <= 10; ++epoch) {
+      ControllerStorage storage;
+      EventLog log(config, storage.reset(), disk, epoch);
+      log.handle_sample({.time_ms = time_ms += down_ms});
+      policy = {};
+      policy.restore_state(config, log, {.time_ms = time_ms, .actuators = {&gate, 1}});
+      log.append(make_mode_record(time_ms, OperatingMode::kFallback));
+      log.append(make_mode_record(time_ms, mode));
+      EXPECT_TRUE(log.commit());
+      count += is_handed_over_after(230) ? 0 : 1;
+    }
+    return count;
+  };
+  EXPECT_EQ(count_driving_boots(OperatingMode::kFallback, 10'000), 3);
+  EXPECT_EQ(count_driving_boots(OperatingMode::kMesh, 10'000), 10);
+  EXPECT_EQ(count_driving_boots(OperatingMode::kFallback, 3'600'000), 10);
+}
+
 TEST_F(HandoverPolicyTest, IntermittentStateDoesNotRestartTheTimeout) {
   lose_downstream_state();
   EXPECT_FALSE(is_handed_over_after(240));

@@ -74,6 +74,28 @@ TEST_F(RainIntensityTest, ACounterThatRestartsOrIsSetShowsNoRain) {
   }
 }
 
+TEST_F(RainIntensityTest, SeesACloudburstInTheFirstStepOfACounterThatIsRefreshedOnceAMinute) {
+  run_rain(3600, 0, 0);
+  for (int minute = 0; minute < 5; ++minute) {
+    depth_um += 2400;
+    EXPECT_EQ(run_rain(60, 0, 0), kMaxRainLevel) << "minute " << minute;
+  }
+}
+
+TEST_F(RainIntensityTest, SamplesThatReadZeroNeitherHideNorFeignRain) {
+  depth_um = 1000;
+  run_rain(120, 0, 0);
+  for (const double mm_per_h : {0.0, 60.0}) {
+    RainLevel level = kUnknownRain;
+    for (int count = 0; count < 30; ++count) {
+      take_sample(0);
+      level = run_rain(5, 2 * mm_per_h, 2 * mm_per_h);
+    }
+    EXPECT_EQ(level >= convert_to_rain_level(50), mm_per_h > 0) << mm_per_h;
+    EXPECT_LT(level, convert_to_rain_level(80)) << mm_per_h;
+  }
+}
+
 constexpr float kFloodFlowM3s = 2;
 constexpr size_t kNearZone = 3;
 constexpr size_t kFarZone = 20;
@@ -146,10 +168,51 @@ TEST_F(RainPermitTest, ARevocationOutlastsAForwardStepOfTheClock) {
   permit.log_state(log);
   log.log_shutdown(time_ms, kStepMs);
   permit = {};
-  permit.restore_state(log, time_ms += kStepMs);
+  permit.restore_state(log, {.time_ms = time_ms += kStepMs});
   set_levels(kRecentRain);
   EXPECT_EQ(get_state_after(1700), PermitState::kRevokedByRain);
   EXPECT_EQ(get_state_after(200), PermitState::kHeld);
+}
+
+TEST_F(RainPermitTest, OnlyTheTimersOfThePlcShowThatARevocationHasEndedWhileTheControllerWasDown) {
+  constexpr int64_t kGapMs = 3'600'000;
+  ControllerStorage storage;
+  TestDisk disk;
+  EventLog log(config, storage.reset(), disk, 1);
+  log.handle_sample({});
+  set_levels(convert_to_rain_level(200));
+  ASSERT_EQ(get_state_after(10), PermitState::kRevokedByRain);
+  permit.log_state(log);
+  const int64_t command_ms = time_ms;
+  const RecordKey key =
+      log.append({.time_ms = command_ms, .kind = RecordKind::kCommand}).value_or(RecordKey{});
+  ASSERT_TRUE(log.commit());
+  set_levels(kRecentRain);
+  for (const auto& [last_change_ms, expected_state] : {std::pair(command_ms, PermitState::kHeld),
+                                                       {command_ms + kGapMs, PermitState::kRevokedByRain},
+                                                       {kNeverMs, PermitState::kRevokedByRain}}) {
+    const ActuatorReading gate{.last_key = key, .last_change_ms = last_change_ms};
+    permit = {};
+    permit.restore_state(log, {.time_ms = time_ms = command_ms + kGapMs, .actuators = {&gate, 1}});
+    EXPECT_EQ(get_state_after(1700), expected_state) << last_change_ms;
+    EXPECT_EQ(get_state_after(200), PermitState::kHeld) << last_change_ms;
+  }
+}
+
+TEST_F(RainPermitTest, AWakingSiteIsDryOnlyOnceEveryCoveringGaugeIsOrHasTimedOut) {
+  const auto wake_with_a_dry_gauge = [&] {
+    permit.rest(time_ms += 3'600'000);
+    set_levels(kNoRain);
+    EXPECT_EQ(get_state_after(60), PermitState::kResting);
+  };
+  wake_with_a_dry_gauge();
+  view.rain.raise_level(kNearZone + 1, kRecentRain);
+  EXPECT_EQ(get_state_after(10), PermitState::kHeld);
+  wake_with_a_dry_gauge();
+  view.rain.raise_level(kNearZone + 1, kNoRain);
+  EXPECT_EQ(get_state_after(10), PermitState::kDry);
+  wake_with_a_dry_gauge();
+  EXPECT_EQ(get_state_after(190), PermitState::kDry);
 }
 
 TEST_F(RainPermitTest, AFarGaugeRevokesOnlyWhileTheNearOnesAreDryOrSilentAndNeverVouches) {

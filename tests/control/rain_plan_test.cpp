@@ -9,6 +9,7 @@
 #include "model/city/generator.h"
 #include "model/city/rain_gauge_sites.h"
 #include "model/commissioning/commissioning.h"
+#include "model/commissioning/rain_plan.h"
 
 namespace stormmesh::test {
 namespace {
@@ -95,6 +96,44 @@ TEST(RainPlan, AGaugeAtEverySiteHasAZoneAndReachesItsParent) {
     for (const NeighbourConfig& neighbour : config.neighbours) {
       EXPECT_EQ(neighbour.reports_rain, neighbour.is_child);
     }
+  }
+}
+
+TEST(RainPlan, AGaugeThatSharesAZoneCoversNoSiteThatItsLevelCannotReach) {
+  City city = make_city();
+  move_rain_gauges(std::vector<bool>(city.sites.size(), true), city);
+  Commissioning commissioning = commission_city(city);
+  const auto count_covered_sites = [&](SiteIndex gauge) {
+    return std::ranges::count_if(list_covering_gauges(city, commissioning),
+                                 [&](const auto& gauges) { return std::ranges::count(gauges, gauge) > 0; });
+  };
+  const SiteIndex leaf = commissioning.root_first_order.back();
+  commissioning.sites[leaf].rain.covering_zones = 0;
+  ASSERT_GT(count_covered_sites(leaf), 0);
+  commissioning.topology[leaf].parent = kNoSite;
+  EXPECT_EQ(count_covered_sites(leaf), 0);
+}
+
+TEST(RainPlan, AnAddedGaugeMovesNoOtherEvenIfZonesAreShared) {
+  for (const size_t gauge_count : {5, 32, 60}) {
+    City city = make_city();
+    std::vector<bool> has_gauge(city.sites.size());
+    std::fill_n(has_gauge.rbegin(), gauge_count, true);
+    move_rain_gauges(has_gauge, city);
+    std::vector<RainConfig> installed;
+    std::ranges::transform(commission_city(city).sites, std::back_inserter(installed), &SiteConfig::rain);
+    std::fill_n(has_gauge.begin(), 3, true);
+    move_rain_gauges(has_gauge, city);
+    Commissioning commissioning = commission_city(city);
+    const std::vector planned_gauges = list_covering_gauges(city, commissioning);
+    keep_installed_zones(city, installed, commissioning);
+    const std::vector gauges = list_covering_gauges(city, commissioning);
+    for (const SiteConfig& config : commissioning.sites) {
+      EXPECT_EQ(config.rain.zone.has_value(), has_gauge[config.site]);
+      EXPECT_TRUE(!installed[config.site].zone || config.rain.zone == installed[config.site].zone);
+      EXPECT_THAT(gauges[config.site], testing::IsSupersetOf(planned_gauges[config.site]));
+    }
+    EXPECT_TRUE(gauge_count >= kRainZoneCount || gauges == planned_gauges);
   }
 }
 

@@ -2,6 +2,7 @@
 #include "core/node/boot_sequencer.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <array>
 #include <set>
@@ -20,7 +21,9 @@ constexpr Duration kDay{86'400'000};
 class BootSequencerTest : public testing::Test, public BootCounter {
  protected:
   bool has_boot_counter() override { return plc_count.has_value(); }
-  std::optional<uint32_t> read_last_epoch() override { return plc_count.value_or(0); }
+  std::optional<uint32_t> read_last_epoch() override {
+    return is_plc_silent ? std::nullopt : std::optional(plc_count.value_or(0));
+  }
   std::optional<BootState> start_boot(uint32_t last_epoch) override {
     if (!plc_count) {
       return BootState{last_epoch + 1};
@@ -48,6 +51,7 @@ class BootSequencerTest : public testing::Test, public BootCounter {
 
   MemoryMedium disk;
   std::optional<uint32_t> plc_count;
+  bool is_plc_silent = false;
   int64_t wall_ms = kDay.count();
   std::optional<BootSequencer> process;
 };
@@ -59,6 +63,15 @@ TEST_F(BootSequencerTest, ADiskAndAPlcThatAgreeDoNotWaitForTheHistorian) {
   EXPECT_EQ(try_boot(sequencer, {}), 5U);
   EXPECT_EQ(sequencer.take_request({}).value_or(EpochRequest{}).running_epoch, 5U);
   EXPECT_FALSE(sequencer.handle_answer({5}));
+}
+
+// Until it boots, the site relays nothing and raises no `plc_failure`.
+TEST_F(BootSequencerTest, KnownBugASiteBootsWhileItsPlcIsSilent) {
+  plc_count = 4;
+  BootSequencer(disk, 0).set_last_epoch(4);
+  is_plc_silent = true;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(boot_site(4, disk), 5U), "boot_site");
+  EXPECT_EQ(process->get_blocker(), Blocker::kIoModule);
 }
 
 TEST_F(BootSequencerTest, P2ANewDiskExceedsTheEpochsThatItsPlcLacks) {

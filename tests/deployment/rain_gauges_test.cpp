@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "core/plc/rain_counter.h"
 #include "operations/deployment/mapped_gauges.h"
 #include "operations/deployment/planner.h"
@@ -29,6 +31,34 @@ TEST(RainGauges, ADeploymentHasOnlyThoseThatItsSettingsMap) {
   }
   EXPECT_THAT(describe_mapped_rain_gauges(city, settings),
               testing::AllOf(HasSubstr("maps 1."), HasSubstr("lacks 2"), HasSubstr("N3, N7.")));
+}
+
+// A site that misses the rollout keeps its covering zones.
+TEST(RainGauges, AddingOneChangesTheZoneOfNoOther) {
+  const City city = load_city(STORMMESH_SOURCE_DIRECTORY "/examples/pilot/scenario.toml");
+  DeploymentRecord record;
+  std::string text;
+  std::vector<ControllerConfig> installed;
+  uint32_t port = 6000;
+  for (const std::string name : {"N7", "N3", "R2"}) {
+    text += fmt::format("[sites.{}.modbus]\ntcp = \"127.0.0.1:{}\"\n", name, ++port) +
+            "rain_gauge = { counter = { address = 50 }, tip_mm = 0.2 }\n";
+    for (ControllerConfig& config : installed) {
+      config.modbus.tcp = config.name == name ? SocketAddress{INADDR_LOOPBACK, port} : config.modbus.tcp;
+    }
+    const std::vector targets =
+        plan_sites(city, FieldSettings::parse_text(text, "field.toml"), {}, installed, record);
+    std::set<uint8_t> zones;
+    for (const ControllerConfig& target : targets) {
+      const std::optional<uint8_t> zone = target.site.rain.zone;
+      EXPECT_EQ(zone.has_value(), target.site.has_rain_gauge) << target.name;
+      EXPECT_TRUE(!zone || zones.insert(*zone).second) << target.name;
+      if (!installed.empty() && installed[target.site.site].site.rain.zone) {
+        EXPECT_EQ(zone, installed[target.site.site].site.rain.zone) << target.name;
+      }
+    }
+    installed = targets;
+  }
 }
 
 TEST(RainGauges, ABadMapNamesTheFileAndTheKey) {

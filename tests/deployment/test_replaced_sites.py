@@ -3,11 +3,12 @@
 import contextlib
 import json
 import re
+import signal
 import sqlite3
 
 import pytest
 
-from conftest import TIMEOUT_S, replace_text, run_program, wait_until
+from conftest import TIMEOUT_S, Pilot, replace_text, run_program, wait_until
 from plc_program import SET
 from plcs import compute_test_stamp
 
@@ -175,3 +176,48 @@ def test_a_site_with_an_old_image_does_not_drive_with_a_withdrawn_limit(running_
     # It exits 1 while a site is in shadow mode against its file.
     pilot.apply_scenario()
     assert pilot.read_running_config("N3")["site"] == new_site
+
+
+def test_a_site_without_a_control_block_learns_from_the_historian_that_its_file_is_withdrawn(
+        pilot: Pilot) -> None:
+    def list_alarm_epochs() -> list[tuple[int]]:
+        return pilot.query("SELECT epoch FROM records WHERE site = 'I1' AND kind = 'alarm' AND "
+                           "reason = 'plc_defect'")
+
+    replace_text(pilot.path / "field.toml", r'(5022"\n.*\n)control_block = .*\n', r"\1")
+    pilot.commission()
+    pilot.start_everything()
+    old_text = pilot.get_machine_path("I1").read_text()
+    assert "control_block" not in old_text
+    pilot.edit_sites("^I1,,2.77", "I1,,2.5")
+    pilot.apply_scenario()
+    new_config = pilot.read_running_config("I1")
+    wait_until(lambda: (new_config["program"]["version"],) in pilot.query(
+        "SELECT version FROM config_versions JOIN sites USING(site_id) WHERE name = 'I1'"))
+    assert not list_alarm_epochs()
+    for name in ("I1", "historian"):
+        pilot.kill_program(name)
+    pilot.get_machine_path("I1").write_text(old_text)
+    for name in ("I1", "historian"):
+        pilot.start_program(name)
+    pilot.wait_for_log("I1", "is withdrawn; run `stormmesh apply`")
+    wait_until(list_alarm_epochs)
+
+    pilot.apply_scenario()
+    assert pilot.read_running_config("I1") == new_config
+    wait_until(lambda: max(pilot.query("SELECT epoch FROM records WHERE site = 'I1'")) >
+               max(list_alarm_epochs()))
+
+
+def test_a_reload_of_an_old_file_lowers_no_retained_version(running_pilot: Pilot) -> None:
+    pilot = running_pilot
+    old_text = pilot.get_machine_path("N3").read_text()
+    pilot.edit_sites("^N3,G_N3,2.34", "N3,G_N3,2.2")
+    pilot.apply_scenario()
+    stamp = pilot.plcs["N3"].program.test_stamp
+    pilot.get_machine_path("N3").write_text(old_text)
+    pilot.processes["N3"].send_signal(signal.SIGHUP)
+    pilot.wait_for_log("N3", "is withdrawn; run `stormmesh apply`")
+    assert pilot.plcs["N3"].program.test_stamp == stamp
+    pilot.apply_scenario()
+    assert pilot.read_running_config("N3")["site"]["max_depth_m"] == pytest.approx(2.2)

@@ -20,6 +20,30 @@ class DefectivePlc : public StationTest, public testing::WithParamInterface<Defe
   }
 };
 
+using WriteProtectedPlc = StationTest;
+
+TEST_F(WriteProtectedPlc, RaisesAnAlarmAtRestUntilItTakesAWriteAgain) {
+  create_station();
+  plc->level_m = 0.3F;
+  boot_controller();
+  run_for(1800s);
+  const auto refuse_writes = [&](Duration duration) {
+    plc->inject_fault = [&](uint16_t address) {
+      const bool is_write = address > plc->get_address(0) && address != plc->get_address(kFirstStatusOffset);
+      return is_write ? std::optional(PlcFault{PlcError::kException, 1}) : std::nullopt;
+    };
+    run_for(duration);
+    plc->inject_fault = [](uint16_t) { return std::nullopt; };
+  };
+  refuse_writes(20s);
+  run_for(20s);
+  EXPECT_THAT(list_alarm_changes(AlarmCode::kPlcDefect), testing::IsEmpty());
+  refuse_writes(300s);
+  EXPECT_THAT(list_alarm_changes(AlarmCode::kPlcDefect), ElementsAre(1));
+  run_for(20s);
+  EXPECT_THAT(list_alarm_changes(AlarmCode::kPlcDefect), ElementsAre(1, 0));
+}
+
 INSTANTIATE_TEST_SUITE_P(Defects, DefectivePlc,
                          testing::Values(Defect::kVersion1, Defect::kNoFloat, Defect::kNoCutOut,
                                          Defect::kUntested));

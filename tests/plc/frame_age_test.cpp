@@ -25,5 +25,16 @@ TEST_F(FrameAgeTest, APauseAfterTheRadioHasReadTheAgeCounts) {
   }
 }
 
+TEST_F(FrameAgeTest, TheLatencyOfThePlcsScanCounts) {
+  create_station();
+  const std::array<NeighbourConfig, 1> branches{{{.site = 9, .is_child = true, .takes_leases = true}}};
+  config.neighbours = branches;
+  config.parent_index = kNoNeighbour;
+  max_latency_ms = 2000;
+  boot_controller();
+  run_for(120s);
+  EXPECT_THAT(min_sent_age_ms, testing::AllOf(testing::Ge(2000), testing::Lt(3000)));
+}
+
 }  // namespace
 }  // namespace stormmesh::test

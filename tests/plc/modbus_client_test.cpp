@@ -26,7 +26,7 @@ class SerialServer final : public ModbusLink, public Clock {
       response.insert(response.end(), {frame[2], static_cast<uint8_t>(frame[3] + index)});
     }
     const bool is_supported = kTablesByFunctionCode.at(frame[1] - 1) == RegisterTable::kHolding;
-    if (!is_supported) {
+    if (!is_supported || frame[3] == refused_address) {
       response = {frame[0], static_cast<uint8_t>(frame[1] | kModbusExceptionBit), exception_code};
     }
     const uint16_t checksum = boost::crc<16, 0x8005, 0xFFFF, 0, true, true>(response.data(), response.size());
@@ -63,8 +63,9 @@ class SerialServer final : public ModbusLink, public Clock {
   void discard_responses() { responses_.clear(); }
 
   bool ignores_other_tables = false;  // The standard demands an exception.
-  uint8_t exception_code = 1;         // For the other tables.
-  uint32_t stall_bits = 0;            // Bit i is set if the client's i-th wait from now times out.
+  std::optional<uint16_t> refused_address;
+  uint8_t exception_code = 1;  // For the other tables.
+  uint32_t stall_bits = 0;     // Bit i is set if the client's i-th wait from now times out.
 
  private:
   std::deque<std::vector<uint8_t>> responses_;
@@ -102,7 +103,9 @@ class SerialSite {
         const RegisterPoint point = map_.totalisers[index].value_or(RegisterPoint{});
         std::vector<uint16_t> registers(point.get_register_count());
         std::iota(registers.begin(), registers.end(), point.address);
-        EXPECT_EQ(sample.totalisers_ml[index], std::llround(point.decode_value(registers, {}) * 1e6));
+        EXPECT_EQ(sample.totalisers_ml[index], point.address == server.refused_address
+                                                   ? kNoReadingMl
+                                                   : std::llround(point.decode_value(registers, {}) * 1e6));
       }
     }
     return sample.has_readings;
@@ -130,18 +133,23 @@ class SerialSite {
 
 using enum RegisterType;
 
-void expect_no_shifted_sample(const std::vector<RegisterType>& types, bool ignores_other_tables) {
+void expect_no_shifted_sample(const std::vector<RegisterType>& types, bool ignores_other_tables,
+                              std::optional<uint16_t> refused_address = std::nullopt) {
   for (uint32_t stall_bits = 0; stall_bits < 4096 && !testing::Test::HasFailure(); ++stall_bits) {
     SCOPED_TRACE(stall_bits);
     SerialSite site(types);
     site.server.ignores_other_tables = ignores_other_tables;
+    site.server.refused_address = refused_address;
+    if (refused_address) {
+      site.read_sample();
+    }
     EXPECT_TRUE(site.read_sample());
     site.server.stall_bits = stall_bits;
     for (int index = 0; index < 16; ++index) {
       site.read_sample();
     }
     site.server.discard_responses();
-    EXPECT_TRUE(site.read_sample());
+    EXPECT_TRUE(site.read_sample() || (refused_address && site.read_sample()));
   }
 }
 
@@ -152,6 +160,11 @@ TEST(ModbusClientTest, NoSequenceOfRtuStallsShiftsASampleWhoseDelimiterIsPartOfA
 TEST(ModbusClientTest, NoSequenceOfRtuStallsShiftsASampleWhoseDelimiterIsARange) {
   expect_no_shifted_sample({kUint32, kUint16}, true);
   expect_no_shifted_sample({kUint16, kUint16, kUint32}, true);
+}
+
+TEST(ModbusClientTest, ARefusedRangeThatIsTheDelimiterIsInvalidAloneAndShiftsNoSample) {
+  expect_no_shifted_sample({kUint32, kUint16}, false, 10);
+  expect_no_shifted_sample({kUint16, kUint16, kUint32}, false, 30);
 }
 
 TEST(ModbusClientTest, NoSequenceOfRtuStallsShiftsASampleWhoseDelimiterIsAnUnusedTable) {

@@ -269,5 +269,16 @@ TEST_F(PlcIoTest, AReplacedPlcNeverLetsAnEpochRepeat) {
   EXPECT_EQ(boot_controller().epoch, 2);
 }
 
+// A PLC that ignores reads of the block that it lacks would answer no delimiter, and so give no sample.
+TEST(RegisterImage, ABlockThatIsOnlyObservedIsNoDelimiter) {
+  RegisterMap map = make_standard_map(1, 1);
+  map.observed_block = std::exchange(map.control_block, std::nullopt);
+  HeapArena arena(RegisterImage::compute_arena_size(map.get_layout()));
+  const std::optional<RequestRange> delimiter =
+      RegisterImage(map.get_layout(), arena.reset()).find_delimiter();
+  ASSERT_TRUE(delimiter);
+  EXPECT_LT(delimiter.value_or(RequestRange{}).address, map.observed_block);
+}
+
 }  // namespace
 }  // namespace stormmesh::test

@@ -47,6 +47,21 @@ class PumpLimitsTest : public StationTest {
   }
 };
 
+TEST_F(PumpLimitsTest, HoldAcrossRestartsWhileTheFeedbackIsDead) {
+  get_pump().feedback_delay = 24h;
+  get_pump().position_reading = 0;
+  store_override(0, 0);
+  start_pump_under_override();
+  for (int count = 0; count < 2 * get_limits().max_starts_per_hour; ++count) {
+    switch_pump(false);
+    boot_controller();
+    EXPECT_GE(switch_pump(true), get_limits().min_rest);
+    EXPECT_LE(std::ranges::count_if(get_pump().counted_starts_ms,
+                                    [&](int64_t start_ms) { return Duration(plc->now_ms - start_ms) < 1h; }),
+              get_limits().max_starts_per_hour);
+  }
+}
+
 class SoftStopTest : public PumpLimitsTest, public testing::WithParamInterface<int> {
  protected:
   SoftStopTest() { get_pump().feedback_ramp = std::chrono::seconds(GetParam()); }

@@ -194,12 +194,22 @@ class StationTest : public testing::Test, FieldIo, Radio, Backhaul, Observer, Di
   int queued_replica_write_count = 0;
   int replica_reply_count = 0;
   int uplink_frame_count = 0;
+  FrameAge min_sent_age_ms = kUnknownAge;  // Of downstream state.
+  uint16_t max_latency_ms = 0;             // Of each sample.
   bool is_sync_failing = false;
   std::function<bool(uint64_t offset, size_t size)> is_read_failing;
   std::function<std::optional<RadioFrame>()> receive_next_frame;  // Called once.
 
  private:
-  const TimedSample* read_sample() override { return io_->read_sample(plc->now_ms); }
+  const TimedSample* read_sample() override {
+    const TimedSample* sample = io_->read_sample(plc->now_ms);
+    if (sample == nullptr) {
+      return nullptr;
+    }
+    sample_ = *sample;
+    sample_.sample.max_latency_ms = max_latency_ms;
+    return &sample_;
+  }
   void send_command(const Command& command) override { io_->send_command(command); }
   void store_synced_key(RecordKey key) override { io_->store_synced_key(key); }
   void send_heartbeat() override { io_->send_heartbeat(); }
@@ -221,6 +231,9 @@ class StationTest : public testing::Test, FieldIo, Radio, Backhaul, Observer, Di
   std::span<uint8_t, kMaxPayloadSize> get_transmit_buffer() override { return frame_; }
   void transmit_frame(Instant /*built_at*/, std::span<const uint8_t> payload) override {
     uplink_frame_count += (payload[0] & kUplinkFrameBit) != 0 ? 1 : 0;
+    if (const auto frame = ControlFrameReader::parse(payload); frame && frame->has_downstream_state()) {
+      min_sent_age_ms = std::min(min_sent_age_ms, frame->read_downstream_state().age_ms);
+    }
   }
   std::optional<BackhaulMessage> receive_message() override {
     if (queued_replica_write_count == 0) {
@@ -236,6 +249,7 @@ class StationTest : public testing::Test, FieldIo, Radio, Backhaul, Observer, Di
   void observe_cycle(const Controller& /*controller*/, const CycleResult& /*result*/) noexcept override {}
   void observe_traffic(const Controller& /*controller*/) noexcept override {}
 
+  TimedSample sample_;
   SampleFilter filter_{config};
   ControllerStorage storage_;
   HeapArena io_arena_{16'384};

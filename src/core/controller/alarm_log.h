@@ -21,11 +21,8 @@ class AlarmLog {
     }
   }
 
-  // For an alarm that lasts for the whole boot, before the log is open. log_lasting_alarm logs it.
-  void raise_lasting_alarm(AlarmCode code) { bits_ |= get_alarm_bit(code); }
-  void log_lasting_alarm(AlarmCode code, int64_t time_ms, EventLog& log) {
-    set_alarm(code, is_raised(code), time_ms, log);
-  }
+  // Before the log is open. The next set_alarm logs it.
+  void raise_unlogged_alarm(AlarmCode code) { bits_ |= get_alarm_bit(code); }
 
   bool is_raised(AlarmCode code) const { return (bits_ & get_alarm_bit(code)) != 0; }
   AlarmBits get_bits() const { return bits_; }

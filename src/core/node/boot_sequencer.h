@@ -18,21 +18,28 @@ struct EpochRequest {
   bool needs_epoch = false;    // Neither the disk nor the I/O module has a count.
   uint32_t running_epoch = 0;  // 0 before the boot.
   int64_t boot_id = 0;         // Random, to tell two boots apart. 0 from the first release.
+  // P1: a disk that comes back with an earlier file must not control. The host sets these two.
+  uint32_t config_version = 0;
+  bool is_config_installed = false;  // By an operator, during this process. It replaces even a later version.
 
   static void transfer_fields(auto& archive, auto& self) {
     archive.transfer(self.needs_epoch);
     archive.transfer(self.running_epoch);
     archive.transfer(self.boot_id);
+    archive.transfer(self.config_version);
+    archive.transfer(self.is_config_installed);
   }
 };
 
 struct EpochAnswer {
   uint32_t highest_epoch = 0;
   bool is_upper_bound = false;  // It answers `needs_epoch`, and no boot need have used `highest_epoch`.
+  uint32_t config_version = 0;  // The latest that the site has announced. 0 if unknown.
 
   static void transfer_fields(auto& archive, auto& self) {
     archive.transfer(self.highest_epoch);
     archive.transfer(self.is_upper_bound);
+    archive.transfer(self.config_version);
   }
 };
 

@@ -38,9 +38,16 @@ constexpr size_t count_control_block_registers(size_t actuator_count) {
   return get_command_offset(actuator_count, actuator_count);
 }
 
-// The commands of `stormmesh-controller --test-plc` have keys above every record's of their epoch.
+// The commands of `stormmesh-controller --test-plc` have keys above every record's of their epoch. The last
+// one has the sequence 0 in the next epoch, which leaves that epoch to the next boot.
 inline constexpr uint32_t kFirstTestSequence = 1U << 30;
-constexpr bool is_test_key(RecordKey key) { return key.sequence >= kFirstTestSequence; }
+constexpr bool is_test_key(RecordKey key) {
+  return key.sequence >= kFirstTestSequence || (key.sequence == 0 && key.epoch > 0);
+}
+// The highest epoch whose commands a PLC with the last key `key` may ignore.
+constexpr uint32_t get_used_epoch(RecordKey key) {
+  return key.sequence == 0 && key.epoch > 0 ? key.epoch - 1 : key.epoch;
+}
 
 // A running PLC updates its clock at least this often.
 inline constexpr int64_t kMaxScanPeriodMs = 1000;

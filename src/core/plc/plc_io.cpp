@@ -31,6 +31,8 @@ constexpr int64_t kMinStartWindowMs = 1000;
 constexpr int64_t kObservationRetryMs = 300'000;
 // From the end of a slow sample to the start of the next.
 constexpr int64_t kMinIdleMs = 1000;
+// See Sample::has_failing_writes.
+constexpr uint8_t kMaxFailedCycleCount = 6;
 
 int64_t round_down_to_period(int64_t time_ms) {
   return time_ms - (time_ms % kPeriodMs + kPeriodMs) % kPeriodMs;
@@ -198,13 +200,13 @@ std::optional<PlcFault> PlcIo::read_ranges(bool is_control_block) {
                                                                  &RegisterImage::Range::table) == 0);
   };
   std::optional<PlcFault> fault = delimiter ? read_delimiter() : std::nullopt;
-  std::span<uint16_t> delimiter_registers;
+  RegisterImage::Range* delimiter_range = nullptr;
   for (RegisterImage::Range& range : image_.get_ranges()) {
     if (fault || range.is_control_block != is_control_block) {
       continue;
     }
     if (delimiter && range.table == delimiter->table && range.registers.size() == delimiter->count) {
-      delimiter_registers = range.registers;
+      delimiter_range = &range;
       continue;
     }
     fault = client_.read_registers(range.table, range.address, range.registers);
@@ -216,10 +218,17 @@ std::optional<PlcFault> PlcIo::read_ranges(bool is_control_block) {
       header_received_ms_ = read_clock_ms() + 1;  // Rounded up.
     }
   }
-  if (delimiter && !fault) {
-    fault = delimiter_registers.empty()
-                ? read_delimiter()
-                : client_.read_registers(delimiter->table, delimiter->address, delimiter_registers);
+  if (delimiter_range != nullptr && !fault) {
+    fault =
+        client_.read_registers(delimiter_range->table, delimiter_range->address, delimiter_range->registers);
+    // An exception could be that of another read, so the next sample has another delimiter.
+    delimiter_range->is_refused = is_refusal(fault);
+  } else if (delimiter && !fault) {
+    fault = read_delimiter();
+  }
+  // The server may ignore this delimiter, and answer a range that it has refused before.
+  if (fault && fault->error == PlcError::kUnansweredDelimiter) {
+    std::ranges::for_each(image_.get_ranges(), [](RegisterImage::Range& range) { range.is_refused = false; });
   }
   if (!fault) {
     client_.confirm_sequence();
@@ -260,7 +269,7 @@ RecordKey PlcIo::decode_synced_key(const PlcHeader& header) {
 uint32_t PlcIo::decode_last_key_epoch(const PlcHeader& header) {
   uint32_t epoch = discard_impossible_epoch(header.synced_key.epoch);
   for (size_t index = 0; index < actuators_.size(); ++index) {
-    epoch = std::max(epoch, discard_impossible_epoch(decode_status(index).last_key.epoch));
+    epoch = std::max(epoch, discard_impossible_epoch(get_used_epoch(decode_status(index).last_key)));
   }
   return epoch;
 }
@@ -332,6 +341,9 @@ const TimedSample* PlcIo::read_sample(int64_t wall_ms) {
   if (const int64_t end_ms = read_clock_ms(); end_ms - now_ms > kPeriodMs - 2 * kMinIdleMs) {
     next_period_ms_ = round_down_to_period(end_ms + kMinIdleMs) + kPeriodMs;
   }
+  failed_cycle_count_ =
+      has_failed_write_ ? std::min<uint8_t>(failed_cycle_count_ + 1, kMaxFailedCycleCount) : 0;
+  sample_.sample.has_failing_writes = failed_cycle_count_ == kMaxFailedCycleCount;
   if (!defect_) {
     store_config_mark();
   }
@@ -481,6 +493,7 @@ void PlcIo::decode_readings() {
   sample.totalisers_ml = totalisers_ml_;
   sample.meter_qualities = meter_qualities_.data();
   sample.has_readings = true;
+  sample.has_plc_clock = has_plc_clock_;
 }
 
 double PlcIo::decode_point(const RegisterPoint& point) {
@@ -544,8 +557,9 @@ void PlcIo::apply_status(size_t index, const PlcActuatorStatus& status) {
       .is_latched_locally = status.has_flag(PlcActuatorStatus::kLocalLatchFlag)};
   reading.is_locked_out = reading.orders.is_locked_out();
   reading.level_switch = decode_level_switch(status.flags);
-  reading.last_key =
-      is_test_key(status.last_key) && status.last_key.epoch < epoch_ ? RecordKey{} : status.last_key;
+  reading.last_key = is_test_key(status.last_key) && get_used_epoch(status.last_key) < epoch_
+                         ? RecordKey{}
+                         : status.last_key;
   latest_changes_ms_[index] = std::max(latest_changes_ms_[index], convert_age(status.change_age_ms));
   reading.last_change_ms = std::max(kNeverMs, round_down_to_period(latest_changes_ms_[index]));
   reading.run_state_since_ms = convert_age(status.run_state_age_ms);

@@ -113,6 +113,7 @@ class PlcIo {
   RecordKey synced_key_;
   uint32_t written_epoch_ = 0;        // The boot count that the PLC has yet to show.
   uint32_t epoch_ = 0;                // Of this boot.
+  uint8_t failed_cycle_count_ = 0;    // In a row, each with a failed write.
   bool has_seen_block_ = false;       // The observed one, at the last attempt with readings.
   bool has_plc_clock_ = false;        // The last attempt has read it.
   bool has_skipped_period_ = false;   // Since the last sample.

@@ -47,7 +47,11 @@ class PumpRunTracker {
     if (is_running) {
       return reading.is_driven ? change_ms : kNeverMs;
     }
-    return (reading.is_driven || reading.is_locked_out) && reading.position > 0 ? now_ms : kNeverMs;
+    if (!reading.is_driven && !reading.is_locked_out) {
+      return kNeverMs;
+    }
+    // A PLC that has not seen the pump switch may have a dead feedback.
+    return reading.position > 0 ? now_ms : change_ms;
   }
 
   static constexpr std::array<int64_t, kMaxStartCount> make_empty_starts() {

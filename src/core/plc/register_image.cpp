@@ -72,7 +72,8 @@ size_t RegisterImage::compute_arena_size(const RegisterLayout& layout) {
   return alignof(Range) + size.value_count * sizeof(Range) + size.register_count * sizeof(uint16_t);
 }
 
-RegisterImage::RegisterImage(const RegisterLayout& layout, Arena& arena) {
+RegisterImage::RegisterImage(const RegisterLayout& layout, Arena& arena)
+    : is_block_optional_(!layout.control_block) {
   const ImageSize size = measure_image(layout);
   const std::span<Range> values = arena.create_array<Range>(size.value_count);
   std::span<uint16_t> free_registers = arena.create_array<uint16_t>(size.register_count);
@@ -102,7 +103,7 @@ RegisterImage::RegisterImage(const RegisterLayout& layout, Arena& arena) {
 }
 
 // In the order of the chance that a server answers it: the start of a range, a range of readings, a table
-// that the map does not use.
+// that the map does not use, a range that it has refused.
 std::optional<RequestRange> RegisterImage::find_delimiter() const {
   const auto count_ranges = [&](RegisterTable table, size_t register_count) {
     return std::ranges::count_if(ranges_, [&](const Range& range) {
@@ -114,6 +115,9 @@ std::optional<RequestRange> RegisterImage::find_delimiter() const {
     return RequestRange{table, false, static_cast<uint16_t>(address), static_cast<uint16_t>(count)};
   };
   for (const Range& range : ranges_) {
+    if (range.is_control_block && is_block_optional_) {
+      continue;
+    }
     // Some servers ignore a read of half of a 32-bit value.
     for (size_t count = 2; count < range.registers.size(); count += 2) {
       if (count_ranges(range.table, count) == 0) {
@@ -121,9 +125,13 @@ std::optional<RequestRange> RegisterImage::find_delimiter() const {
       }
     }
   }
+  std::optional<RequestRange> refused_range;
   for (const Range& range : ranges_) {
     if (!range.is_control_block && count_ranges(range.table, range.registers.size()) == 1) {
-      return make_request(range.table, range.address, range.registers.size());
+      refused_range = make_request(range.table, range.address, range.registers.size());
+      if (!range.is_refused) {
+        return refused_range;
+      }
     }
   }
   for (const RegisterTable table : std::views::reverse(kTablesByFunctionCode)) {
@@ -131,7 +139,7 @@ std::optional<RequestRange> RegisterImage::find_delimiter() const {
       return make_request(table, ranges_.front().address, 1);
     }
   }
-  return std::nullopt;
+  return refused_range;
 }
 
 bool RegisterImage::is_refused(const RegisterPoint& point) const {

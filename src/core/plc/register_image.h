@@ -41,6 +41,7 @@ class RegisterImage {
 
  private:
   std::span<Range> ranges_;
+  bool is_block_optional_;  // The PLC may lack it.
 };
 
 }  // namespace stormmesh

@@ -86,6 +86,15 @@ class RainMap {
     return high_nibble >> 4;
   }
 
+  // Those whose level is not kUnknownRain.
+  constexpr RainZoneMask find_known_zones() const {
+    RainZoneMask zones = 0;
+    for (size_t zone = 0; zone < kRainZoneCount; ++zone) {
+      zones |= static_cast<RainZoneMask>(get_level(zone) != kUnknownRain) << zone;
+    }
+    return zones;
+  }
+
   // Whether a zone is higher than in `previous`, and at `min_level` or more.
   constexpr bool has_risen(const RainMap& previous, RainLevel min_level) const {
     RainMap bound;

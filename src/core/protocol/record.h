@@ -87,7 +87,7 @@ enum class AlarmCode : uint8_t {
   kPlcFailure,      // The I/O module does not answer, so the status holds no current reading.
   kMeterFault,      // The record's asset is the totaliser.
   kRainGaugeFault,  // The rain gauge gives no reading.
-  kPlcDefect,       // The PLC may not be driven, so the site runs in shadow mode against its configuration.
+  kPlcDefect,       // The PLC refuses writes, or may not be driven so that the site runs in shadow mode.
 };
 
 inline constexpr size_t kAlarmCodeCount = static_cast<size_t>(AlarmCode::kPlcDefect) + 1;

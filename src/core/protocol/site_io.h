@@ -107,6 +107,9 @@ struct Sample {
   const MeterQuality* meter_qualities = nullptr;  // One for each totaliser, or null if no device gives any.
   // This sample ends an outage through which the I/O module is not known to have run, and so to have counted.
   bool may_follow_stop = false;
+  bool has_failing_writes = false;  // The I/O module answers reads, but has taken no write for 30 s.
+  uint16_t max_latency_ms = 0;      // By so much the readings may precede `time_ms`.
+  bool has_plc_clock = true;        // It shows that the I/O module's program runs.
 
   int64_t get_true_time_ms() const { return time_ms - clock_error_ms; }
 };

@@ -38,4 +38,14 @@ class RainPlan {
   std::vector<RainZoneMask> covering_zones_;
 };
 
+// By site: the gauges in its covering zones whose levels reach it. Separate networks may share a zone.
+std::vector<std::vector<SiteIndex>> list_covering_gauges(const City& city,
+                                                         const Commissioning& commissioning);
+
+// Renumbers the zones so that each gauge keeps the one that it has in `installed`, which is by site and may
+// end with sites that the city lacks. During a rollout, sites with either version of their files then mean
+// the same gauges by a zone.
+void keep_installed_zones(const City& city, std::span<const RainConfig> installed,
+                          Commissioning& commissioning);
+
 }  // namespace stormmesh

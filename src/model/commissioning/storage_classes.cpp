@@ -4,6 +4,8 @@
 
 #include "model/commissioning/tuning_reader.h"
 
+#include "model/commissioning/rain_plan.h"
+
 namespace stormmesh {
 namespace {
 
@@ -94,12 +96,7 @@ StoragePlan make_storage_plan(const City& city, const Commissioning& commissioni
   for (size_t index = 0; const SiteIndex site : commissioning.noted_sites) {
     notes[site].push_back(commissioning.notes[index++]);
   }
-  std::vector<std::pair<SiteIndex, uint8_t>> gauge_zones;
-  for (const SiteConfig& config : commissioning.sites) {
-    if (config.rain.zone) {
-      gauge_zones.emplace_back(config.site, *config.rain.zone);
-    }
-  }
+  const std::vector<std::vector<SiteIndex>> covering_gauges = list_covering_gauges(city, commissioning);
   StoragePlan plan;
   for (const SiteConfig& config : commissioning.sites) {
     if (config.actuators.empty()) {
@@ -107,10 +104,8 @@ StoragePlan make_storage_plan(const City& city, const Commissioning& commissioni
     }
     SiteStorage& storage =
         plan.sites.emplace_back(classify_site(city, commissioning, config, std::move(notes[config.site])));
-    for (const auto& [site, zone] : gauge_zones) {
-      if ((config.rain.covering_zones >> zone & 1) != 0) {
-        storage.gauges.push_back(city.sites[site].name);
-      }
+    for (const SiteIndex site : covering_gauges[config.site]) {
+      storage.gauges.push_back(city.sites[site].name);
     }
   }
   plan.gauge_gains = list_gauge_gains(plan, city.scenario.uses_rain_permits);

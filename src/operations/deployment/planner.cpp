@@ -7,6 +7,7 @@
 #include "model/city/text.h"
 #include "model/commissioning/commissioning.h"
 #include "model/commissioning/log_plan.h"
+#include "model/commissioning/rain_plan.h"
 #include "operations/deployment/mapped_gauges.h"
 #include "operations/deployment/meter_limits.h"
 #include "platform/support/input_error.h"
@@ -428,6 +429,19 @@ class SitePlanner {
   std::set<std::string> metered_nodes_;  // Those that the settings give a point.
 };
 
+// By site of `city`, and then for the other sites that are still in service.
+std::vector<RainConfig> list_installed_rain(const City& city, std::span<const ControllerConfig> installed) {
+  std::vector<RainConfig> rain(city.sites.size());
+  const NameIndex sites(city.sites);
+  for (const ControllerConfig& config : installed) {
+    if (config.state != ServiceState::kRetired) {
+      const std::optional<uint32_t> site = sites.find_index(config.name);
+      (site ? rain[*site] : rain.emplace_back()) = config.site.rain;
+    }
+  }
+  return rain;
+}
+
 // A model ignores letter case, so an asset keeps the spelling under which it has records.
 void keep_installed_spellings(std::span<const ControllerConfig> installed, Model& model) {
   const auto respell_asset = [](auto& assets, const NameIndex& index, const std::string& name) {
@@ -456,7 +470,8 @@ std::vector<ControllerConfig> plan_sites(City city, const FieldSettings& setting
   city = keep_mapped_rain_gauges(std::move(city), settings);
   city.model.options.duration_s = kLogDurationS;
   keep_installed_spellings(installed, city.model);
-  const Commissioning commissioning = commission_city(city, SiteMode::kMesh, get_default_thread_count());
+  Commissioning commissioning = commission_city(city, SiteMode::kMesh, get_default_thread_count());
+  keep_installed_zones(city, list_installed_rain(city, installed), commissioning);
   if (storage_plan != nullptr) {
     *storage_plan = make_storage_plan(city, commissioning);
     storage_plan->notes = commissioning.notes;

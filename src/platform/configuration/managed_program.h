@@ -46,6 +46,8 @@ class ManagedProgram {
   }
 
   const Config& get_config() const { return config_; }
+  // Whether a rollout has sent it, as opposed to the file on the disk.
+  bool is_config_installed() const { return is_config_installed_; }
   std::filesystem::path get_directory() const { return absolute(path_).parent_path(); }
   LinkPort& get_port() { return port_; }
   // See ProgramStatus.
@@ -166,7 +168,7 @@ class ManagedProgram {
         const std::string text = std::exchange(received_text_, {});
         Config config = parse_successor(text);
         write_private_file(path_, text);
-        activate(std::move(config));
+        activate(std::move(config), /*is_installed=*/true);
       });
     }
     status_.received_size = received_text_.size();
@@ -202,7 +204,8 @@ class ManagedProgram {
     return get_bind_address(config.program.address) != get_bind_address(config_.program.address);
   }
 
-  void activate(Config config) {
+  void activate(Config config, bool is_installed = false) {
+    is_config_installed_ = is_installed;
     must_restart_ = must_restart_ || needs_new_socket(config);
     const Config previous = std::exchange(config_, std::move(config));
     port_.set_peers(config_.links, config_.revocations);
@@ -222,6 +225,7 @@ class ManagedProgram {
   FaultLog link_faults_{"links"};
   std::string received_text_;
   bool must_restart_ = false;
+  bool is_config_installed_ = false;
   int64_t next_maintenance_us_ = 0;
   int64_t next_rejection_report_us_ = 0;
   int64_t reported_rejection_count_ = 0;

@@ -4,11 +4,24 @@
 #include <cmath>
 #include <ctime>
 
+#include "core/protocol/record.h"
+
 namespace stormmesh {
 namespace {
 
 int64_t scale_to_ms(int64_t real_us, double speed) {
   return static_cast<int64_t>(std::floor(static_cast<double>(real_us) * speed / 1000));
+}
+
+// A failed hardware clock can read any year. Records and statuses hold times up to kMaxRecordTimeMs, and a
+// boot may last for a year.
+bool is_possible_date(int64_t wall_ms) {
+  return wall_ms >= 0 && Duration(wall_ms) <= Duration(kMaxRecordTimeMs) - std::chrono::years(1);
+}
+
+// Not 0, at which a historian would take its empty store to be complete.
+int64_t choose_start_ms(int64_t wall_ms) {
+  return is_possible_date(wall_ms) ? std::max<int64_t>(1, wall_ms) : 1;
 }
 
 }  // namespace
@@ -23,8 +36,7 @@ int64_t Calendar::convert_to_real_us(Duration duration) const {
 
 SystemClock::SystemClock(const Calendar& calendar)
     : calendar_(calendar),
-      // Not 0, at which a historian would take its empty store to be complete.
-      start_ms_(std::max<int64_t>(1, calendar.read_wall_ms())),
+      start_ms_(choose_start_ms(calendar.read_wall_ms())),
       start_monotonic_us_(read_monotonic_us()) {}
 
 Instant SystemClock::read_time() {
@@ -44,7 +56,8 @@ bool SystemClock::has_wrong_date() {
   // The two readings bracket that of the wall clock, so a pause between them is not taken for a step.
   const int64_t before_ms = read_ms();
   const int64_t wall_ms = read_wall_ms();
-  return wall_ms >= 0 && (wall_ms < before_ms - kMaxDateErrorMs || wall_ms > read_ms() + kMaxDateErrorMs);
+  return is_possible_date(wall_ms) &&
+         (wall_ms < before_ms - kMaxDateErrorMs || wall_ms > read_ms() + kMaxDateErrorMs);
 }
 
 }  // namespace stormmesh

@@ -155,8 +155,31 @@ void ActuatorTest::wait_for_position(float position) {
   expect_that(has_arrived, fmt::format("is at {:.2f}; expected {:.2f}", get_position(), position));
 }
 
+float ActuatorTest::get_holding_setting() const { return is_pump() ? 0 : kHoldingSetting; }
+
+void ActuatorTest::write_holding_setting() {
+  probe_.write_command(index_, make_setting(kSetKind, get_holding_setting()));
+}
+
+void ActuatorTest::write_expired_command() {
+  PlcCommand command = probe_.make_command(kSetKind, get_holding_setting());
+  command.not_after_clock_ms = command.sample_clock_ms;
+  probe_.write_command(index_, command);
+}
+
+void ActuatorTest::test_key_epochs(RecordKey last_key) {
+  PlcCommand command = make_order(kRelease, 0);
+  command.key = {last_key.epoch + 1, 0};
+  probe_.write_command(index_, command);
+  expect_that(probe_.wait_until(kResponseTime, [&] { return get_status().last_key == command.key; }),
+              "ignored a command with a higher epoch and a lower sequence");
+  PlcCommand older_command = make_order(kRelease, 0);
+  older_command.key = {last_key.epoch, last_key.sequence + 1};
+  expect_ignored(older_command, "a command with a lower epoch and a higher sequence");
+}
+
 void ActuatorTest::hold_back() {
-  const float setting = is_pump() ? 0 : kHoldingSetting;
+  const float setting = get_holding_setting();
   apply_command(make_setting(kSetKind, setting));
   expect_that(is_driven() && get_status().target == setting, "is not driven to the target of a set command");
   wait_for_position(setting);
@@ -251,32 +274,40 @@ void ActuatorTest::test_set_and_return() {
 }
 
 void ActuatorTest::test_invalid_commands() {
-  hold_back();
   const auto expect_setting_ignored = [&](std::string_view description, const auto& change_command) {
-    PlcCommand command = make_setting(kSetKind, get_status().target);
-    change_command(command);
-    expect_ignored(command, description);
+    hold_back();
+    for (const uint16_t kind : {kSetKind, PlcCommand::kReturnKind}) {
+      PlcCommand command = make_setting(kind, get_status().target);
+      change_command(command);
+      expect_ignored(command, fmt::format("{} (kind {})", description, kind));
+    }
   };
-  expect_setting_ignored("an expired command",
-                         [](PlcCommand& command) { command.not_after_clock_ms = command.sample_clock_ms; });
-  expect_setting_ignored("a command whose sample lies in the future", [](PlcCommand& command) {
+  const auto expect_order_ignored = [&](std::string_view description, const auto& change_command) {
+    for (const CommandKind kind : {kLockout, kRelease, kOverride}) {
+      PlcCommand command = make_order(kind, kAbsentId, kLongOverrideMs);
+      change_command(command);
+      expect_ignored(command, fmt::format("{} (kind {})", description, command.kind));
+    }
+  };
+  const auto expect_any_ignored = [&](std::string_view description, const auto& change_command) {
+    expect_setting_ignored(description, change_command);
+    expect_order_ignored(description, change_command);
+  };
+  expect_any_ignored("an expired command",
+                     [](PlcCommand& command) { command.not_after_clock_ms = command.sample_clock_ms; });
+  expect_any_ignored("a command whose sample lies in the future", [](PlcCommand& command) {
     command.sample_clock_ms = command.not_after_clock_ms += kLongOverrideMs;
   });
   expect_setting_ignored("a command whose sample precedes its last change", [&](PlcCommand& command) {
     command.sample_clock_ms -= get_status().change_age_ms + kResponseTime.count();
   });
-  expect_setting_ignored("a command with a lower key", [&](PlcCommand& command) {
+  expect_any_ignored("a command with a lower key", [&](PlcCommand& command) {
     command.key = {get_status().last_key.epoch, get_status().last_key.sequence - 1};
   });
-  expect_setting_ignored("a command with its last key", [&](PlcCommand& command) {
-    command.key = get_status().last_key;
-    command.kind = PlcCommand::kReturnKind;
-  });
-  for (const CommandKind kind : {kLockout, kRelease, kOverride}) {
-    PlcCommand command = make_order(kind, kAbsentId, kLongOverrideMs);
-    ++command.order.base_version;
-    expect_ignored(command, "an order for another version");
-  }
+  expect_any_ignored("a command with its last key",
+                     [&](PlcCommand& command) { command.key = get_status().last_key; });
+  expect_order_ignored("an order for another version",
+                       [](PlcCommand& command) { ++command.order.base_version; });
 }
 
 void ActuatorTest::test_lockout() {

@@ -37,6 +37,12 @@ class ActuatorTest {
 
   // Drives a gate slightly closed, and a pump to a stop.
   void hold_back();
+  // Writes the setting of hold_back, without waiting for its effect.
+  void write_holding_setting();
+  // A command that the PLC must ignore.
+  void write_expired_command();
+  // The test's last commands. `last_key` is the highest of the others.
+  void test_key_epochs(RecordKey last_key);
   void expect_own_logic();
   void expect_position(float expected_position) const;
   void fill_slots();
@@ -54,6 +60,7 @@ class ActuatorTest {
   float get_position() const { return probe_.get_snapshot().positions[index_]; }
   bool is_driven() const { return get_status().has_flag(PlcActuatorStatus::kDrivenFlag); }
   bool is_pump() const { return limits_.kind == ActuatorKind::kPump; }
+  float get_holding_setting() const;
   bool needs_cut_out() const { return is_pump() && limits_.dry_run_depth_m > 0; }
   void expect_that(bool condition, std::string_view failure) const;
 

@@ -50,6 +50,8 @@ class SiteTest {
     run_step("lockouts and local latches outrank the fail-safes, and outlast a power cycle",
              &SiteTest::test_latches);
     run_step("a power cycle ends overrides", &SiteTest::test_restart);
+    restore_plc();
+    run_step("the epochs of keys", &SiteTest::test_key_epochs);
   }
 
   // Leaves the actuators to the PLC's own logic, with no order of the test.
@@ -91,7 +93,7 @@ class SiteTest {
     uint32_t boot_count = get_header().boot_count;
     for (const PlcActuatorStatus& status : probe_.get_snapshot().statuses) {
       synced_key = is_test_key(status.last_key) ? synced_key : std::max(synced_key, status.last_key);
-      boot_count = std::max(boot_count, status.last_key.epoch);
+      boot_count = std::max(boot_count, get_used_epoch(status.last_key));
     }
     write_header_value(kSyncedKeyOffset, &PlcHeader::synced_key, synced_key);
     write_header_value(kBootCountOffset, &PlcHeader::boot_count, boot_count);
@@ -116,6 +118,13 @@ class SiteTest {
                 fmt::format("it advanced by {} in {} ms", elapsed_ms, end.response_ms - start.response_ms));
   }
 
+  void test_key_epochs() {
+    const RecordKey last_key = probe_.get_last_key();
+    for (ActuatorTest& actuator : actuators_) {
+      actuator.test_key_epochs(last_key);
+    }
+  }
+
   void test_watchdog() {
     const auto is_any_returned = [&] {
       return count_flags(PlcActuatorStatus::kDrivenFlag) < actuators_.size();
@@ -127,9 +136,11 @@ class SiteTest {
     const uint32_t start_ms = get_header().clock_ms;
     const bool has_expired = probe_.wait_until(kHeartbeatTimeout + kWatchdogTolerance, [&] {
       probe_.write_value(kHeartbeatOffset, get_header().clock_ms - 1);
+      call_each(&ActuatorTest::write_expired_command);
       return count_flags(PlcActuatorStatus::kDrivenFlag) == 0;
     });
-    expect_that(has_expired, "an actuator is still driven after 60 s with only expired heartbeats");
+    expect_that(has_expired,
+                "an actuator is still driven after 60 s with only expired heartbeats and commands");
     const Duration elapsed(get_header().clock_ms - start_ms);
     expect_that(elapsed >= kHeartbeatTimeout - kWatchdogTolerance,
                 fmt::format("it expired after {} ms", elapsed.count()));
@@ -149,6 +160,10 @@ class SiteTest {
     expect_that(
         probe_.wait_until(kResponseTime, [&] { return count_flags(PlcActuatorStatus::kDrivenFlag) == 0; }),
         "an actuator that holds back is still driven");
+    call_each(&ActuatorTest::write_holding_setting);
+    probe_.wait_for(2 * kResponseTime);
+    expect_that(count_flags(PlcActuatorStatus::kDrivenFlag) == 0,
+                "an actuator stays driven after a set command under the raised float");
     move_float(false);
   }
 
@@ -263,7 +278,6 @@ void test_plc(const std::filesystem::path& config_path) {
     }
     throw std::runtime_error(text);
   }
-  test.restore_plc();
   test.write_stamp();
   fmt::print("{}: the PLC has passed\n", config.name);
 }

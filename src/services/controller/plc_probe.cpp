@@ -76,7 +76,7 @@ void PlcProbe::read_snapshot() {
     next.positions.push_back(static_cast<float>(read_point(points.position)));
   }
   next.level_m = static_cast<float>(read_point(map_.level));
-  if (!is_test_key(key_)) {
+  if (key_.sequence < kFirstTestSequence) {
     key_ = {std::max(key_.epoch, next.header.boot_count), kFirstTestSequence};
   }
   elapsed_time_ +=

@@ -66,6 +66,7 @@ class PlcProbe {
   // Not interrupted by a request to stop.
   void wait_for_scan();
 
+  RecordKey get_last_key() const { return key_; }
   // With the next key, and valid from the last snapshot for as long as a controller's command.
   PlcCommand make_command(uint16_t kind, float setting = 0);
   void write_command(size_t actuator_index, const PlcCommand& command);

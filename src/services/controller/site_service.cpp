@@ -107,7 +107,9 @@ class SiteService {
       }
       run_node();
       const Duration uptime = read_uptime();
-      if (const std::optional<EpochRequest> request = sequencer_.take_request(uptime)) {
+      if (std::optional<EpochRequest> request = sequencer_.take_request(uptime)) {
+        request->config_version = program_.get_config().program.version;
+        request->is_config_installed = program_.is_config_installed();
         for (const size_t index : list_historian_indices(program_.get_config().links)) {
           program_.get_port().send(get_historian_id(index), Channel::kEpoch, encode_message(*request));
         }
@@ -139,15 +141,23 @@ class SiteService {
   void handle_change(const ControllerConfig& previous) {
     keys_ = RingKeyStore(program_.get_config().keys);
     connect_historians();
-    // Before the reboot, since a boot in shadow mode writes nothing.
-    if (const ProgramConfig& program = program_.get_config().program;
-        program.version != previous.program.version) {
-      boot_->devices->replace_config_mark(ConfigMark::make(program.deployment_id, program.version));
+    const ControllerConfig& config = program_.get_config();
+    const uint32_t version = config.program.version;
+    // P1: a file that is reloaded from the disk may be a withdrawn one, so it lowers no retained version.
+    const bool may_be_withdrawn = !program_.is_config_installed() && version != previous.program.version &&
+                                  (version < previous.program.version || find_defect());
+    if (program_.is_config_installed()) {
+      latest_config_version_ = version;
     }
-    if (const ControllerConfig& config = program_.get_config(); config.needs_reboot_from(previous)) {
+    latest_config_version_ = std::max(latest_config_version_, version);
+    // Before the reboot, since a boot in shadow mode writes nothing.
+    if (version != previous.program.version && !may_be_withdrawn) {
+      boot_->devices->replace_config_mark(ConfigMark::make(config.program.deployment_id, version));
+    }
+    if (config.needs_reboot_from(previous) || may_be_withdrawn) {
       // The next boot could send no command, so the watchdog would end a pump's run.
-      const bool ends_control =
-          config.site.mode == SiteMode::kShadow || config.state != ServiceState::kActive;
+      const bool ends_control = config.site.mode == SiteMode::kShadow ||
+                                config.state != ServiceState::kActive || is_config_withdrawn();
       (ends_control && boot_->node ? boot_->is_ending : needs_reboot_) = true;
     } else if (boot_->observer) {
       cycle_count_at_change_ = boot_->observer->get_cycle_count();
@@ -172,7 +182,7 @@ class SiteService {
       }
       boot.node->poll();
       needs_reboot_ = (boot.is_ending && boot.node->end_control()) || boot.node->needs_reboot() ||
-                      boot.may_drive == boot.devices->find_plc_defect().has_value();
+                      (!boot.is_ending && boot.may_drive == find_defect().has_value());
       const EventLog& log = boot.node->get_controller().get_log();
       program_.set_log_progress(pack_key(log.get_last_key()),
                                 pack_key(log.get_acknowledged_cursor().previous_key));
@@ -183,16 +193,31 @@ class SiteService {
     }
   }
 
+  bool is_config_withdrawn() const {
+    return !program_.is_config_installed() && program_.get_config().program.version < latest_config_version_;
+  }
+
+  // Why the site must stay out of control.
+  std::optional<std::string> find_defect() const {
+    std::optional<std::string> defect = boot_->devices->find_plc_defect();
+    if (!defect && is_config_withdrawn()) {
+      defect = fmt::format(
+          "the site has run version {} of its file, so version {} is withdrawn; run `stormmesh apply`",
+          latest_config_version_, program_.get_config().program.version);
+    }
+    return defect;
+  }
+
   void try_boot() {
     Boot& boot = *boot_;
     BootDevices& devices = *boot.devices;
-    const std::optional<BootState> state =
+    std::optional<BootState> state =
         sequencer_.try_boot(read_uptime(), boot.config.program.calendar.read_wall_ms(), devices);
     report_blocker();
     if (state) {
       log_line("site {} booted into epoch {}", boot.config.name, state->epoch);
-      boot.may_drive = state->may_drive;
-      const std::string defect = boot.may_drive ? "" : devices.find_plc_defect().value_or("");
+      boot.may_drive = state->may_drive = state->may_drive && !is_config_withdrawn();
+      const std::string defect = boot.may_drive ? "" : find_defect().value_or("");
       program_.set_plc_defect(defect);
       if (!boot.may_drive) {
         log_line("warning: {}, so the site runs in shadow mode", defect);
@@ -228,7 +253,8 @@ class SiteService {
     } else if (find_historian_index(message.peer) && message.channel == Channel::kBackhaul && boot_->node) {
       boot_->backhaul.accept_message(message);
     } else if (find_historian_index(message.peer) && message.channel == Channel::kEpoch) {
-      if (const auto answer = decode_extended_message<EpochAnswer>(message.payload, sizeof(bool))) {
+      if (const auto answer = decode_extended_message<EpochAnswer>(message.payload, sizeof(EpochAnswer))) {
+        latest_config_version_ = std::max(latest_config_version_, answer->config_version);
         handle_epoch_answer(*answer);
       }
     }
@@ -282,6 +308,7 @@ class SiteService {
   FaultLog boot_faults_{"boot"};
   bool needs_reboot_ = true;
   bool is_revoked_ = false;
+  uint32_t latest_config_version_ = program_.get_config().program.version;  // Also by any EpochAnswer.
   int64_t cycle_count_at_change_ = 0;
   std::unique_ptr<Boot> boot_;
 };

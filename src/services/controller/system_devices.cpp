@@ -62,6 +62,8 @@ class SystemBoot final : public BootDevices, private FieldIo {
     }
     sample_ = *sample;
     sample_.sampled_at = start - std::max(Duration(0), io_start - sample->sampled_at);
+    // A PLC reads its inputs at the start of a scan, and serves them from its end until the end of the next.
+    sample_.sample.max_latency_ms = 2 * kMaxScanPeriodMs;
     return &sample_;
   }
   void send_command(const Command& command) override { io_.send_command(command); }

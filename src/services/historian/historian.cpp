@@ -722,6 +722,13 @@ void Historian::handle_site_boot(SiteIndex site, uint32_t epoch, int64_t boot_id
   implementation_->await_announced_epochs().add_boot(site, epoch, boot_id);
 }
 
+uint32_t Historian::handle_config_version(SiteIndex site, uint32_t version, bool is_installed) {
+  AnnouncedEpochs& announced_epochs = implementation_->await_announced_epochs();
+  version = is_installed ? version : std::max(version, announced_epochs.get_config_version(site));
+  announced_epochs.set_config_version(site, version);
+  return version;
+}
+
 std::optional<uint32_t> Historian::answer_epoch_request(int64_t now_ms, SiteIndex site, bool needs_epoch,
                                                         int64_t boot_id) {
   Implementation& state = *implementation_;

@@ -120,6 +120,8 @@ class Historian {
 
   // For the announcement of a running boot; see EpochRequest.
   void handle_site_boot(SiteIndex site, uint32_t epoch, int64_t boot_id);
+  // Returns the latest version of its file that `site` has announced, this one included; see EpochRequest.
+  uint32_t handle_config_version(SiteIndex site, uint32_t version, bool is_installed);
   // The highest epoch that `site` is known to have used. With `needs_epoch`, an upper bound on all that it
   // has used, which is repeated only for the same `boot_id` other than 0. Empty while unknown, and while the
   // site's boot waits for the next commit; see AnnouncedEpochs.

@@ -57,8 +57,10 @@ std::vector<SiteFaultSpans> find_permit_faults(const AuditManifest& manifest) {
     manifest.get_site(gauge.site);
   }
   for (size_t site = 0; site < sites.size(); ++site) {
+    // Separate networks may share a zone.
     for (size_t gauge = 0; gauge < facts.gauges.size(); ++gauge) {
-      if ((facts.gauges[gauge].zone_bit & facts.sites.at(site).covering_zones) != 0) {
+      if ((facts.gauges[gauge].zone_bit & facts.sites.at(site).covering_zones) != 0 &&
+          list_route(manifest, facts.gauges[gauge].site).back() == list_route(manifest, site).back()) {
         sites[site].paths.push_back(make_path(manifest, sites, site, gauge));
       }
     }

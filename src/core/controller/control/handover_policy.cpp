@@ -64,6 +64,38 @@ int64_t find_paced_restart_ms(const SiteConfig& config, const Sample& sample) {
 
 }  // namespace
 
+// Each boot holds nothing until its first grant or the end of a waiver (P4, rule 5), so boots in quick
+// succession would keep the gates of a cut-off site shut. Together they get the time of two waivers.
+void HandoverPolicy::restore_state(const SiteConfig& config, const EventLog& log, const Sample& sample) {
+  if (std::ranges::none_of(sample.actuators, &ActuatorReading::is_driven)) {
+    return;
+  }
+  const int64_t max_wait_ms =
+      2 * LeasePeriods::make_for_holder(config.mesh, /*is_relay=*/false).waiver.count();
+  int64_t waited_ms = 0;
+  int64_t boot_ms = kNeverMs;  // Of the last boot, if that has only been in fallback.
+  const auto end_boot = [&](int64_t end_ms) {
+    waited_ms = end_ms - boot_ms > max_wait_ms ? 0 : waited_ms + std::max<int64_t>(0, end_ms - boot_ms);
+  };
+  uint32_t epoch = 0;
+  LogCursor cursor = log.find_replay_cursor();
+  SectorBuffer buffer;
+  while (const std::optional<Record> record = log.read_required_record(cursor, &buffer)) {
+    if (record->kind != RecordKind::kMode) {
+      continue;
+    }
+    if (OperatingMode{record->detail} != OperatingMode::kFallback) {
+      boot_ms = kNeverMs;
+    } else if (record->key.epoch != epoch) {
+      end_boot(record->time_ms);
+      boot_ms = record->time_ms;
+    }
+    epoch = record->key.epoch;
+  }
+  end_boot(sample.time_ms);
+  grant_deadline_ms_ = sample.time_ms + max_wait_ms - waited_ms;
+}
+
 void HandoverPolicy::update_state(const SiteConfig& config, const Sample& sample, const MeshView& view,
                                   HandoverConditions conditions) {
   if (config.mode == SiteMode::kLocal || !config.can_store()) {
@@ -88,6 +120,9 @@ void HandoverPolicy::update_state(const SiteConfig& config, const Sample& sample
   const bool has_expired = conditions.permit == PermitState::kExpired;
   if ((!is_connected || has_expired) && sample.time_ms < takeover_at_ms_) {
     hand_over(sample.time_ms, kTakeoverDelay);
+  }
+  if (view.is_awaiting_first_grant && sample.time_ms >= grant_deadline_ms_) {
+    is_handed_over_ = true;
   }
   if (is_revoked(conditions.permit)) {
     paced_restart_ms_ = find_paced_restart_ms(config, sample);

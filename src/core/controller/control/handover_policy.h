@@ -4,6 +4,7 @@
 
 #include <cstdint>
 
+#include "core/controller/event_log/event_log.h"
 #include "core/controller/exchange.h"
 #include "core/protocol/site_config.h"
 
@@ -19,6 +20,8 @@ class HandoverPolicy {
  public:
   // Before the first decision of a boot, if the previous boot had not handed over.
   void record_earlier_control() { may_resume_ = true; }
+  // Before the first decision of a boot: takes from `log` how long earlier boots have awaited a grant.
+  void restore_state(const SiteConfig& config, const EventLog& log, const Sample& sample);
   // Before each decision.
   void update_state(const SiteConfig& config, const Sample& sample, const MeshView& view,
                     HandoverConditions conditions);
@@ -39,9 +42,10 @@ class HandoverPolicy {
 
  private:
   int64_t updated_at_ms_ = kNeverMs;
-  Duration outage_time_{0};              // Without downstream state, less a part of the time with it.
-  int64_t takeover_at_ms_ = kNeverMs;    // The earliest end of a handover.
-  int64_t paced_restart_ms_ = kNeverMs;  // As of the last revocation.
+  Duration outage_time_{0};                // Without downstream state, less a part of the time with it.
+  int64_t takeover_at_ms_ = kNeverMs;      // The earliest end of a handover.
+  int64_t paced_restart_ms_ = kNeverMs;    // As of the last revocation.
+  int64_t grant_deadline_ms_ = INT64_MAX;  // For the first grant of this boot.
   int64_t holding_since_ms_ = kNeverMs;
   int64_t last_holding_ms_ = kNeverMs;
   int64_t last_pressure_ms_ = kNeverMs;

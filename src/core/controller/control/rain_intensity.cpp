@@ -16,8 +16,11 @@ constexpr float kFilterTimeS = 60;
 constexpr int64_t kMaxSuddenUm = 200;
 // A gauge that has not tipped for this long may be blocked.
 constexpr float kDryTimeS = 3 * 3600;
-// A step above this intensity, and above the largest tips, is a counter that was set.
+// A step above this intensity is a counter that was set.
 constexpr float kMaxIntensityMmPerH = 1000;
+// A PLC may refresh its counter only this often, so a step may hold the rain of as long.
+constexpr float kMaxRefreshPeriodS = 60;
+// A larger step is several tips, which fell within one refresh period.
 constexpr int64_t kMaxTipsUm = 2000;
 constexpr float kMmPerHPerUmPerS = 3.6F;
 
@@ -27,11 +30,22 @@ float convert_to_mm_per_h(int64_t depth_um, float duration_s) {
 
 }  // namespace
 
+// A counter that returns to its earlier reading has not counted that rain again.
+int64_t RainIntensity::measure_step_um(int64_t reading_um) {
+  const int64_t previous_um = std::exchange(rain_um_, reading_um);
+  if (reading_um <= previous_um) {
+    before_fall_um_ = reading_um < previous_um ? std::max(before_fall_um_, previous_um) : before_fall_um_;
+    return 0;
+  }
+  const int64_t earlier_um = std::exchange(before_fall_um_, kNoRainReading);
+  return reading_um - (reading_um >= earlier_um ? std::max(earlier_um, previous_um) : previous_um);
+}
+
 RainLevel RainIntensity::update_level(const Sample& sample) {
   if (sample.rain_um == kNoRainReading) {
     return kUnknownRain;
   }
-  const int64_t step_um = sample.rain_um - std::exchange(rain_um_, sample.rain_um);
+  const int64_t step_um = measure_step_um(sample.rain_um);
   const Duration elapsed(sample.time_ms - std::exchange(last_reading_ms_, sample.time_ms));
   // A mean over a longer gap would hide a cloudburst that has just begun.
   if (elapsed > kMaxDownstreamStateAge || elapsed <= Duration(0)) {
@@ -39,15 +53,17 @@ RainLevel RainIntensity::update_level(const Sample& sample) {
     return kUnknownRain;
   }
   const float elapsed_s = convert_to_seconds(elapsed);
-  const bool has_tipped = step_um > 0 && (step_um <= kMaxTipsUm ||
-                                          convert_to_mm_per_h(step_um, elapsed_s) <= kMaxIntensityMmPerH);
-  has_tipped_ |= has_tipped;
   age_s_ += elapsed_s;
   dry_time_s_ += elapsed_s;
+  const float refresh_s = std::min(dry_time_s_, kMaxRefreshPeriodS);
+  const bool has_tipped = step_um > 0 && (step_um <= kMaxTipsUm ||
+                                          convert_to_mm_per_h(step_um, refresh_s) <= kMaxIntensityMmPerH);
+  has_tipped_ |= has_tipped;
   const int64_t sudden_um = has_tipped ? std::min(step_um, kMaxSuddenUm) : 0;
   smooth_value(intensity_mm_per_h_, convert_to_mm_per_h(sudden_um, elapsed_s), elapsed_s, kFilterTimeS);
   if (has_tipped) {
-    const float interval_s = std::exchange(dry_time_s_, 0);
+    const float interval_s = step_um > kMaxTipsUm ? refresh_s : dry_time_s_;
+    dry_time_s_ = 0;
     intensity_mm_per_h_ +=
         convert_to_mm_per_h(step_um - sudden_um, interval_s) * (1 - std::exp(-interval_s / kFilterTimeS));
   }

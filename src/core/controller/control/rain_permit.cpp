@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "core/controller/event_log/last_command.h"
 #include "core/protocol/planted_bug.h"
 
 // journal/rain-permits.md has what each of these costs in spill, and gains in flooding.
@@ -43,6 +44,18 @@ Duration compute_revocation_time(const RainConfig& rain, RainLevel level) {
       kMaxRevocationTime);
 }
 
+// How far the clock may have been set forward since the last setting of an actuator, by the I/O module's own
+// timers. Without such a setting, any step is possible.
+int64_t find_max_clock_step_ms(const EventLog& log, const Sample& sample) {
+  int64_t step_ms = INT64_MAX;
+  for (const ActuatorReading& reading : sample.actuators) {
+    if (reading.last_change_ms != kNeverMs && find_last_command(log, reading)) {
+      step_ms = std::min(step_ms, measure_clock_step_ms(log, reading));
+    }
+  }
+  return step_ms;
+}
+
 }  // namespace
 
 // It errs low. Without the branches' reports, what they release counts as the reach's own runoff.
@@ -74,22 +87,32 @@ void RainPermit::revoke(PermitState cause, int64_t until_ms) {
   }
 }
 
-void RainPermit::restore_state(const EventLog& log, int64_t time_ms) {
+void RainPermit::restore_state(const EventLog& log, const Sample& sample) {
   int64_t until_ms = kNeverMs;
+  int64_t logged_step_ms = 0;
+  int64_t boot_end_ms = 0;  // Of the boot that logged the state, as is `epoch`.
+  uint32_t epoch = 0;
   LogCursor cursor = log.find_replay_cursor();
   SectorBuffer buffer;
   while (const std::optional<Record> record = log.read_required_record(cursor, &buffer)) {
     if (record->kind == RecordKind::kPermit) {
       logged_state_ = PermitState{record->detail};
       until_ms = record->amount + kLoggedRevocationStep.count();
+      logged_step_ms = 0;
+      boot_end_ms = record->time_ms;
+      epoch = record->key.epoch;
     } else if (record->kind == RecordKind::kShutdown) {
-      until_ms += std::clamp<int64_t>(record->amount, 0, kMaxRecordTimeMs);  // The clock was set forward.
+      logged_step_ms += std::clamp<int64_t>(record->amount, 0, kMaxRecordTimeMs);
     }
+    boot_end_ms = record->key.epoch == epoch ? std::max(boot_end_ms, record->time_ms) : boot_end_ms;
   }
   is_wet_ = logged_state_ == PermitState::kHeld || is_revoked(logged_state_);
   if (is_revoked(logged_state_)) {
-    // The clock may have been set back at the boot.
-    revoke(logged_state_, std::min(until_ms, time_ms + kMaxRevocationTime.count()));
+    // A step of the clock while the controller was down is in no record.
+    until_ms +=
+        std::max(logged_step_ms, std::min(sample.time_ms - boot_end_ms, find_max_clock_step_ms(log, sample)));
+    // The clock may also have been set back.
+    revoke(logged_state_, std::min(until_ms, sample.time_ms + kMaxRevocationTime.count()));
   }
 }
 
@@ -111,7 +134,7 @@ void RainPermit::log_state(EventLog& log) {
 // The next update_state starts the wait for a map.
 void RainPermit::rest(int64_t time_ms) {
   updated_at_ms_ = time_ms;
-  expires_at_ms_ = INT64_MAX;
+  expires_at_ms_ = waking_end_ms_ = INT64_MAX;
   has_evidence_ = false;
   state_ = PermitState::kResting;
 }
@@ -124,6 +147,7 @@ void RainPermit::update_state(const SiteConfig& config, int64_t time_ms, const R
     expires_at_ms_ = time_ms + kFirstMapTimeout.count();
   }
   expires_at_ms_ = std::min(expires_at_ms_, time_ms + kExpiryTime.count());
+  waking_end_ms_ = std::min(waking_end_ms_, time_ms + kExpiryTime.count());
   estimate_load(config, state, view.upstream,
                 convert_to_seconds(Duration(time_ms - std::exchange(updated_at_ms_, time_ms))));
   if (load_ > kRevokingLoad) {
@@ -153,9 +177,13 @@ void RainPermit::update_state(const SiteConfig& config, int64_t time_ms, const R
   }
 
   // Without a map, only the runoff warns of a cloudburst, and its estimate takes as long to settle.
-  const bool awaits_map =
-      (rain.needs_permit || rain.is_revocable()) && !has_evidence_ && time_ms < expires_at_ms_;
-  if (state_ == PermitState::kResting && (view.is_waking || awaits_map)) {
+  const bool awaits_map = (rain.needs_permit || rain.is_revocable()) && !has_evidence_;
+  // The level of a dry gauge may arrive before that of the wet one.
+  const auto awaits_wet_gauge = [&] {
+    return rain.needs_permit && !is_wet_ && (rain.covering_zones & ~view.rain.find_known_zones()) != 0;
+  };
+  if (state_ == PermitState::kResting &&
+      (view.is_waking || (time_ms < waking_end_ms_ && (awaits_map || awaits_wet_gauge())))) {
     return;
   }
   state_ = time_ms < revoked_until_ms_ ? revocation_

@@ -14,7 +14,7 @@ namespace stormmesh {
 class RainPermit {
  public:
   // Before the first decision of a boot: takes a revocation, and whether it has rained, from the last record.
-  void restore_state(const EventLog& log, int64_t time_ms);
+  void restore_state(const EventLog& log, const Sample& sample);
   // Before each decision.
   void update_state(const SiteConfig& config, int64_t time_ms, const ReachState& state, const MeshView& view);
   // In place of update_state while the mesh rests.
@@ -33,6 +33,7 @@ class RainPermit {
   int64_t logged_until_ms_ = kNeverMs;
   int64_t expires_at_ms_ = kNeverMs;
   int64_t wet_until_ms_ = kNeverMs;
+  int64_t waking_end_ms_ = kNeverMs;  // Of the wait for the maps after a rest.
   float load_ = 0;  // The runoff into the site's subtree, as a part of ReachConfig::flood_flow_m3s.
   bool has_evidence_ = false;  // Since the boot.
   bool is_wet_ = false;        // By the last evidence that could tell.

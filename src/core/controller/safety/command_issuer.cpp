@@ -45,6 +45,41 @@ bool has_unreported_trip(const EventLog& log, const ActuatorReading& reading) {
   return true;
 }
 
+// Gives `guard` the commanded starts of the last hour that the PLC's count lacks.
+void recall_starts(const EventLog& log, uint8_t index, const Sample& sample, Guard& guard) {
+  struct History {
+    int64_t last_start_ms = kNeverMs;
+    int start_count = 0;
+    bool is_stopped = false;  // By a command.
+  };
+  History history;
+  History before_command;
+  const int64_t step_ms = measure_clock_step_ms(log, sample.actuators[index]);
+  LogCursor cursor = log.find_replay_cursor();
+  SectorBuffer buffer;
+  while (const std::optional<Record> record = log.read_required_record(cursor, &buffer)) {
+    if (record->asset != index) {
+      continue;
+    }
+    if (record->kind == RecordKind::kCommand) {
+      before_command = history;
+      const bool is_return = Reason{record->detail} == Reason::kHardware;
+      const int64_t time_ms = std::min(record->time_ms + step_ms, sample.time_ms);
+      if (history.is_stopped && !is_return && record->value > 0 &&
+          Duration(sample.time_ms - time_ms) < std::chrono::hours(1)) {
+        ++history.start_count;
+        history.last_start_ms = time_ms + kActionPeriod.count();
+      }
+      history.is_stopped = !is_return && record->value == 0;
+    } else if (record->kind == RecordKind::kOutcome) {
+      history = before_command = Outcome{record->detail} == Outcome::kApplied ? history : before_command;
+    }
+  }
+  if (const int count = history.start_count - sample.actuators[index].starts_in_last_hour; count > 0) {
+    guard.recall_uncounted_starts(index, std::min(count, int{UINT8_MAX}), history.last_start_ms);
+  }
+}
+
 // Whether a driven pump would still run after `request` for the actuator at `actuator_index`.
 bool leaves_pump_running(const SiteConfig& config, const Sample& sample, size_t actuator_index,
                          const Request& request) {
@@ -115,6 +150,9 @@ void CommandIssuer::observe(const Sample& sample, bool is_plausible, Disk& disk,
         actuator.trip_detector.record_earlier_takeover();
       }
       recall_suspended_override(index, sample);
+      if (config_.actuators[index].limits.kind == ActuatorKind::kPump) {
+        recall_starts(log_, index, sample, guard_);
+      }
     }
     if (const std::optional<Record> outcome = monitor.settle_command(sample.time_ms, index, reading)) {
       const bool is_applied = outcome->detail == static_cast<uint8_t>(Outcome::kApplied);

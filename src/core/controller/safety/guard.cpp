@@ -342,9 +342,13 @@ bool Guard::is_blocked_by_start_limit(uint8_t actuator_index, const Sample& samp
 // Whether the minimum run allows a stop, or the minimum rest and the start limit allow a start.
 bool Guard::can_switch_pump(uint8_t actuator_index, const Sample& sample) const {
   const ActuatorReading& reading = sample.actuators[actuator_index];
+  const bool has_uncounted_starts =
+      Duration(sample.time_ms - last_uncounted_start_ms_) <= std::chrono::hours(1);
+  const int start_count =
+      reading.starts_in_last_hour + (has_uncounted_starts ? uncounted_start_counts_[actuator_index] : 0);
   return has_min_time_elapsed(actuator_index, sample) &&
          (is_pump_running(reading) ||
-          reading.starts_in_last_hour < config_.actuators[actuator_index].limits.max_starts_per_hour);
+          start_count < config_.actuators[actuator_index].limits.max_starts_per_hour);
 }
 
 bool Guard::has_min_time_elapsed(uint8_t actuator_index, const Sample& sample) const {

@@ -4,6 +4,7 @@
 // hardware with each sample, so the limits hold across restarts and lost or rolled-back disks.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <optional>
@@ -61,6 +62,13 @@ class Guard {
   // the suspension of the override, and the delay of its next resume.
   void recall_override_record(const Record& record, Duration age);
 
+  // At a boot: the starts of the last hour that the log has and the PLC has not counted, as with a dead speed
+  // feedback. They count until an hour after `last_start_ms`.
+  void recall_uncounted_starts(uint8_t actuator_index, uint8_t count, int64_t last_start_ms) {
+    uncounted_start_counts_[actuator_index] = count;
+    last_uncounted_start_ms_ = std::max(last_uncounted_start_ms_, last_start_ms);
+  }
+
   // The last command that validate_request returned was not applied, so it may have to be repeated.
   void forget_last_command(uint8_t actuator_index) { actuators_[actuator_index].last_reason.reset(); }
 
@@ -105,6 +113,8 @@ class Guard {
   int64_t sample_time_ms_ = kNeverMs;
   float depth_m_ = 0;
   float rise_m_ = 0;
+  int64_t last_uncounted_start_ms_ = kNeverMs;
+  std::array<uint8_t, kMaxActuators> uncounted_start_counts_{};
   std::array<ActuatorState, kMaxActuators> actuators_{};
 };
 

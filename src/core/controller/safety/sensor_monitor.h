@@ -44,6 +44,9 @@ class SensorMonitor {
     }
     const bool is_repeat = depth_m == previous_m_;
     const bool is_step_small = !(std::fabs(depth_m - previous_m_) > max_step_m_);
+    if (wet_reading_count_ > 0 && depth_m != 0) {
+      wet_reading_count_ = previous_m_ == 0 ? 0 : wet_reading_count_ - 1;
+    }
     previous_m_ = depth_m;
     repeat_count_ = is_repeat ? repeat_count_ + 1 : 0;
     has_dropped_to_zero_ = depth_m == 0 && (has_dropped_to_zero_ || !is_step_small);
@@ -67,6 +70,14 @@ class SensorMonitor {
   // Before check_reading(depth_m), if the previous period had no reading. A repeat then counts for both
   // periods, so that a slow link does not delay the verdict.
   void record_gap(float depth_m) { repeat_count_ += depth_m == previous_m_ ? 1 : 0; }
+
+  // After check_reading, while the site drives an actuator. A zero that soon follows water, or a boot, is
+  // more likely a failed gauge than an empty node, so it may repeat only as often as any other level.
+  void record_control(bool is_first_reading) {
+    if (previous_m_ > kMinWetDepthM || (is_first_reading && !is_stuck())) {
+      wet_reading_count_ = kMaxWetReadingCount;
+    }
+  }
 
   bool is_in_range(float depth_m) const { return depth_m >= -max_step_m_ && depth_m <= max_reading_m_; }
 
@@ -109,8 +120,13 @@ class SensorMonitor {
 
  private:
   bool is_stuck() const { return can_detect_stuck_ && repeat_count_ >= get_max_repeat_count(); }
-  uint32_t get_max_repeat_count() const { return previous_m_ == 0 ? kMaxZeroRepeatCount : kMaxRepeatCount; }
+  uint32_t get_max_repeat_count() const {
+    return previous_m_ == 0 && wet_reading_count_ == 0 ? kMaxZeroRepeatCount : kMaxRepeatCount;
+  }
 
+  // A gauge that fails through a damping of up to 30 s falls from this depth to zero within these readings.
+  static constexpr float kMinWetDepthM = 0.25F;
+  static constexpr uint8_t kMaxWetReadingCount = 12;
   static constexpr uint8_t kMaxAlternationCount = 12;
   static constexpr float kNoiseMarginFactor = 10;
 
@@ -121,6 +137,7 @@ class SensorMonitor {
   float accepted_m_ = NAN;
   uint32_t repeat_count_ = 0;
   uint8_t alternation_count_ = 0;
+  uint8_t wet_reading_count_ = 0;  // Counts down with each reading but zero. See record_control.
   bool was_continuous_ = true;
   bool can_detect_stuck_;
   bool has_dropped_to_zero_ = false;

@@ -23,6 +23,10 @@ class AnnouncedEpochs {
   void add_grant(SiteIndex site, uint32_t upper_bound, int64_t boot_id);
   // Whether get_epoch is that of `boot_id`.
   bool is_newest_boot(SiteIndex site, int64_t boot_id) const;
+  // P1: the latest version of its file that the site has announced, or 0. See EpochRequest.
+  uint32_t get_config_version(SiteIndex site) const;
+  // Stored as by add_boot.
+  void set_config_version(SiteIndex site, uint32_t version);
   // P2: such a site must get no answer. It repeats its request.
   bool has_deferred_change(SiteIndex site) const { return deferred_sites_.contains(site); }
   bool has_changes() const { return change_count_ > 0; }
@@ -36,10 +40,12 @@ class AnnouncedEpochs {
   };
 
   void store_boot(SiteIndex site, Boot boot);
+  void defer_change(SiteIndex site, bool is_urgent);
   void store_deferred_changes();
 
   Database& database_;
   std::map<SiteIndex, Boot> boots_;
+  std::map<SiteIndex, uint32_t> config_versions_;
   std::set<SiteIndex> deferred_sites_;
   size_t change_count_ = 0;  // Since commit_changes.
 };

@@ -182,9 +182,11 @@ std::vector<uint8_t> HistorianServer::handle_message(int64_t now_ms, EndpointId 
       if (request.running_epoch != 0) {
         historian.handle_site_boot(peer, request.running_epoch, request.boot_id);
       }
+      const uint32_t config_version =
+          historian.handle_config_version(peer, request.config_version, request.is_config_installed);
       if (const std::optional<uint32_t> epoch =
               historian.answer_epoch_request(now_ms, peer, request.needs_epoch, request.boot_id)) {
-        reply = encode_message(EpochAnswer{*epoch, request.needs_epoch});
+        reply = encode_message(EpochAnswer{*epoch, request.needs_epoch, config_version});
       }
     } else if (peer == kCommissionerId && channel == Channel::kStoredKeys) {
       if (std::optional<StoredKeys> message = decode_message<StoredKeys>(payload)) {

@@ -10,6 +10,7 @@
 //   meter_ledgers, meter_checkpoints   Each totaliser's MeterLedger, now and once a week.
 //   replicated_keys                    Each site's last key that is not provisional.
 //   announced_epochs, clock_steps      Each site's newest boot, and the steps of its clock between boots.
+//   config_versions                    The latest version of its file that each site has announced.
 //   store_state, backup_keys           The deployment's id, the commit count, and the last backup's records.
 //   damaged_keys, damage_reports       The records that await repair, and where the next start must repair.
 //   unverified_rows                    The keys of the records and levels that have had no checksum.

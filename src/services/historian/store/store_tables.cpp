@@ -29,6 +29,7 @@ constexpr auto kTableKinds = std::to_array<TableEntry>({
     {"dead_gateways", kLocal},
     {"peer_restores", kLocal},
     {"earliest_horizons", kLocal},
+    {"config_versions", kLocal},
     {"store_state", kLocal},
     {"store_alarms", kLocal},
     {"backup_keys", kLocal},

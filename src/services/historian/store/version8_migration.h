@@ -13,6 +13,7 @@ ALTER TABLE heartbeat ADD COLUMN uncopied_peer_bits INTEGER NOT NULL DEFAULT 0;
 CREATE TABLE earliest_horizons(restore_id BIGINT NOT NULL, horizon_ms BIGINT NOT NULL);
 CREATE TABLE peer_restores(historian_index INTEGER PRIMARY KEY, restore_id BIGINT NOT NULL);
 CREATE TABLE dead_gateways(site_id INTEGER PRIMARY KEY);
+CREATE TABLE config_versions(site_id INTEGER PRIMARY KEY, version BIGINT NOT NULL);
 CREATE TABLE sites_with_open_gaps(site_id INTEGER PRIMARY KEY);
 CREATE TABLE frozen_volumes(site_id BIGINT, epoch BIGINT, sequence BIGINT, stored_ml BIGINT NOT NULL,
                             checksum INTEGER, PRIMARY KEY(site_id, epoch, sequence));

@@ -1,0 +1,11 @@
+# A restart voided a pump's limits while its feedback was dead (XK1)
+
+**Found by** a tester. With a speed feedback of 0 and a restart after each stop, the pump had rests of 20 s and 8 starts in 21 minutes.
+
+**Cause.** The PLC dates and counts starts by the feedback, and the controller's own count was only in RAM.
+
+**Fix.** A boot takes the PLC's last change as the latest possible stop of a driven pump. It also counts the last hour's commanded starts in the log, and adds those that the PLC lacks until an hour after the last.
+
+**Cost.** After a boot, a start may wait one minimum rest from any earlier command. The recalled starts leave the count together, and so up to an hour late. A lost disk still loses them.
+
+**Test.** `PumpLimitsTest.HoldAcrossRestartsWhileTheFeedbackIsDead`.
