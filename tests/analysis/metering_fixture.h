@@ -78,9 +78,12 @@ class Metering : public testing::Test {
     StopDetector stop_detector;
     for (; now_s < end_s; now_s += 5) {
       const bool is_stopped = stop_script(static_cast<double>(now_s)) != 0;
-      const bool may_follow_stop = stop_detector.add_sample(
-          now_s * 1000, is_stopped ? std::optional(PlcFault{PlcError::kStoppedClock}) : std::nullopt, {});
-      if (is_stopped) {
+      const bool is_link_down = link_outage_script(static_cast<double>(now_s)) != 0;
+      const std::optional<PlcFault> fault = is_stopped     ? std::optional(PlcFault{PlcError::kStoppedClock})
+                                            : is_link_down ? std::optional(PlcFault{})
+                                                           : std::nullopt;
+      const bool may_follow_stop = stop_detector.add_sample(now_s * 1000, fault, now_s * 1000);
+      if (fault) {
         const Sample missing{.time_ms = (now_s + clock_error_s) * 1000, .has_readings = false};
         log.handle_sample(missing);
         logger.add_missing_sample(missing.time_ms, log);
@@ -170,8 +173,9 @@ class Metering : public testing::Test {
   Script depth_script = make_steps({{0, 0}});
   Script reset_script = make_steps({{0, 0}});
   Script fault_script = make_steps({{0, 0}});
-  Script stop_script = make_steps({{0, 0}});    // Of the PLC.
-  std::map<int64_t, SiteCondition> conditions;  // By the time of the sample, in s.
+  Script link_outage_script = make_steps({{0, 0}});  // The PLC's clock runs on.
+  Script stop_script = make_steps({{0, 0}});         // Of the PLC.
+  std::map<int64_t, SiteCondition> conditions;       // By the time of the sample, in s.
   uint32_t meter_id = 0;
   MeterLedger ledger;
   std::vector<LoggedMeterRecord> records;

@@ -46,6 +46,19 @@ TEST_F(SpillWitness, ASpillLastsBesideAMeterWithoutNumbersUntilTheLevelFalls) {
   EXPECT_FALSE(has_spill_alarm(2500) || get_doubts(2500).has_unresolved_spill);
 }
 
+TEST_F(SpillWitness, AnOutageOfTheLinkToARunningPlcIsExact) {
+  link_outage_script = make_steps({{0, 0}, {1000, 1}, {1600, 0}});
+  run_boot(make_steps({{0, kInitialLitres}}), 2000);
+  EXPECT_EQ(find_spills().unknown_intervals.size(), 0);
+}
+
+// A level is used with the next sample, so that of each isolated sample counts as missing.
+TEST_F(SpillWitness, KnownBugIsolatedSamplesInAnOutageOfTheLinkLeaveItExact) {
+  link_outage_script = [](double time_s) { return time_s > 1000 && time_s < 1600 && fmod(time_s, 40) != 0; };
+  run_boot(make_steps({{0, kInitialLitres}}), 2000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(find_spills().unknown_intervals.size(), 0), "unknown_intervals");
+}
+
 TEST_F(SpillWitness, AStopOfThePlcThatEndsWithARestartIsUnknown) {
   const Script count = make_steps({{0, kInitialLitres}});
   stop_script = make_steps({{0, 0}, {930, 1}, {1480, 0}});

@@ -6,7 +6,8 @@ dashboard. history.jsonl gets every request and answer. A violation is a gate th
 record that is gone after a client read it, a spill total that falls, a controller that exits on a full disk,
 or a failed audit. The faults that fill a disk need a private mount namespace.
 
-Exit status: 0 no violation, 1 a violation, 77 no violation but not every fault could be injected.
+Exit status: 0 no violation, 1 a violation, 77 no violation but not every fault could be injected. Without
+--out, such a run is first repeated at a half and at a quarter of --speed.
 """
 
 import argparse
@@ -31,6 +32,7 @@ sys.path.append(str(Path(__file__).resolve().parents[1] / "common"))
 from all_storage import disable_storage_trial  # noqa: E402
 
 SKIPPED_STATUS = 77
+MAX_SLOWDOWN_COUNT = 2
 NAMESPACE_VARIABLE = "STORMMESH_CHAOS_NAMESPACE"
 # No order is sent this close to the end, since none can take effect after it.
 FINAL_QUIET_S = 900
@@ -95,6 +97,20 @@ def run_chaos(arguments: argparse.Namespace, directory: Path) -> int:
     return int(has_failed) or (SKIPPED_STATUS if fault_count < len(arguments.faults) else 0)
 
 
+def run_in_new_directory(arguments: argparse.Namespace, needs_mounts: bool) -> int:
+    with contextlib.ExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        for role in ROLES:
+            (directory / role).mkdir()
+            if needs_mounts:
+                subprocess.check_call(["mount", "-t", "tmpfs", "-o", "size=256m", "tmpfs", directory / role])
+                stack.callback(subprocess.check_call, ["umount", "--lazy", directory / role])
+        if arguments.out:
+            stack.callback(shutil.copytree, directory, arguments.out)
+        status = run_chaos(arguments, directory)
+    return status
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("faults", nargs="+", choices=FAULT_NAMES, help="injected one after another")
@@ -107,17 +123,12 @@ def main() -> int:
     needs_mounts = any(name.startswith("fill_") for name in arguments.faults)
     if needs_mounts and NAMESPACE_VARIABLE not in os.environ:
         enter_mount_namespace()
-    with contextlib.ExitStack() as stack:
-        directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        for role in ROLES:
-            (directory / role).mkdir()
-            if needs_mounts:
-                subprocess.check_call(["mount", "-t", "tmpfs", "-o", "size=256m", "tmpfs", directory / role])
-                stack.callback(subprocess.check_call, ["umount", "--lazy", directory / role])
-        if arguments.out:
-            stack.callback(shutil.copytree, directory, arguments.out)
-        status = run_chaos(arguments, directory)
-    return status
+    for _ in range(MAX_SLOWDOWN_COUNT):
+        if (status := run_in_new_directory(arguments, needs_mounts)) != SKIPPED_STATUS or arguments.out:
+            return status
+        arguments.speed /= 2
+        print(f"the storm ended before its last fault; repeating it at speed {arguments.speed:g}", flush=True)
+    return run_in_new_directory(arguments, needs_mounts)
 
 
 if __name__ == "__main__":

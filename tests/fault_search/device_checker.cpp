@@ -26,6 +26,9 @@ constexpr int64_t kMarginMs = 120'000;
 constexpr int64_t kMaxSilenceMs = 1'800'000;
 // A fault of this length must have raised its alarm by its end.
 constexpr double kAlarmDelayS = 60;
+// By docs/meters.md, a shorter gap between two samples leaves an unchanged count exact.
+constexpr double kMaxWitnessedOutageS = 35;
+constexpr double kSamplePeriodS = 5;
 
 // A step whose volume is marked as a lower bound.
 struct MarkedStep {
@@ -67,6 +70,11 @@ struct LoggedSite {
 
 bool is_lasting_meter_fault(const Fault& fault) {
   return is_meter_fault(fault.kind) && (fault.kind != FaultKind::kMeterBlip || std::fabs(fault.value) > 1e5);
+}
+
+bool is_near_interval(const Fault& fault, const TimeInterval& interval) {
+  return convert_to_ms(fault.start_s) <= interval.end_ms + kMarginMs &&
+         interval.start_ms <= convert_to_ms(fault.start_s + fault.duration_s) + kMarginMs;
 }
 
 class DeviceChecker {
@@ -235,10 +243,8 @@ class DeviceChecker {
   }
 
   bool has_fault(const TimeInterval& interval, const auto& is_selected) const {
-    return std::ranges::any_of(faults_, [&](const Fault& fault) {
-      return is_selected(fault) && convert_to_ms(fault.start_s) <= interval.end_ms + kMarginMs &&
-             interval.start_ms <= convert_to_ms(fault.start_s + fault.duration_s) + kMarginMs;
-    });
+    return std::ranges::any_of(
+        faults_, [&](const Fault& fault) { return is_selected(fault) && is_near_interval(fault, interval); });
   }
 
   // Whether the true level came within 5 cm of the lowest at which `site` can spill.
@@ -258,10 +264,17 @@ class DeviceChecker {
       return has_fault(span, [&](const Fault& fault) { return std::ranges::count(kinds, fault.kind) > 0; });
     };
     using enum FaultKind;
-    // A controller distrusts a sensor for up to an hour after its fault.
+    double outage_s = 0;
+    for (const Fault& fault : faults_) {
+      const bool is_outage =
+          fault.kind == kPlcOutage || fault.kind == kPlcBadResponse || fault.kind == kPause;
+      outage_s += is_outage && is_near_interval(fault, interval) ? fault.duration_s + 2 * kSamplePeriodS : 0;
+    }
+    // A controller distrusts a sensor for up to an hour after its fault. Spikes are only missing samples.
     return has_kind({interval.start_ms - 3'600'000, interval.end_ms},
-                    {kSensorStuck, kSensorDrift, kSensorSpike, kSensorZero, kPlcInvalidLevel}) ||
-           (has_kind(interval, {kPlcOutage, kPlcBadResponse, kPause}) &&
+                    {kSensorStuck, kSensorDrift, kSensorZero, kPlcInvalidLevel}) ||
+           has_kind(interval, {kSensorSpike}) ||
+           (outage_s > kMaxWitnessedOutageS &&
             (site.mode == SiteMode::kShadow || has_kind(interval, {kPlcRestart, kPlcReplacement})));
   }
 
