@@ -62,6 +62,17 @@ def test_permits_keep_the_saving_of_unrestricted_storage_in_ordinary_rain() -> N
     assert limited_m3 < all_m3 / 2
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="README.md, Known issues")
+def test_safe_depths_keep_the_saving_of_a_standard_town() -> None:
+    write_town(SHOWER_MM_PER_H)
+    passive_m3 = run_town(policy="passive")[0]
+    all_m3, default_m3 = (passive_m3 - run_town(control)[0] for control in (ALL_STORAGE, ""))
+    assert all_m3 > passive_m3 / 2
+    assert default_m3 >= 0
+    if default_m3 <= 0.95 * all_m3:
+        pytest.fail(f"the defaults save {default_m3:.0f} m3, and unrestricted storage {all_m3:.0f}")
+
+
 def test_a_shower_with_a_heavy_spell_keeps_most_of_the_saving() -> None:
     write_town([6] * 18 + [22] + [6] * 3, *STORING_TOWN)
     passive_m3 = run_town(policy="passive")[0]

@@ -11,7 +11,7 @@ from deployment.conftest import Pilot, pilot, wait_until  # noqa: E402, F401
 from peers.test_several_historians import (add_historian, query_store, start_historian,  # noqa: E402
                                            wait_until_caught_up)
 
-LATER_BOOTS = "SELECT epoch FROM records WHERE site = 'R6' AND kind = 'boot' AND epoch > 1"
+LATER_RECORDS = "SELECT epoch FROM records WHERE site = 'R6' AND kind != 'gap' AND epoch > 1"
 RETIRED_SITES = "SELECT name FROM sites WHERE is_retired"
 
 
@@ -47,7 +47,7 @@ def test_a_historian_that_missed_a_revocation_takes_nothing_from_that_gateway(
     assert "does not answer" in pilot.run_command("revoke", "R6", "--wait-s", 5, expected_status=1)
     # Its neighbours and the first historian would tell it of its revocation.
     start_only_second_historian_and_gateway(pilot)
-    assert not query_store(pilot, "historian-2", LATER_BOOTS)
+    assert not query_store(pilot, "historian-2", LATER_RECORDS)
     pilot.processes["R6"].send_signal(signal.SIGSTOP)
     pilot.start_program("historian")
     wait_until(lambda: query_store(pilot, "historian-2", RETIRED_SITES) == {("R6",)})
@@ -57,7 +57,7 @@ def test_a_historian_that_missed_a_revocation_takes_nothing_from_that_gateway(
         pilot.start_program(site)
     pilot.run_command("revoke", "R6")
     pilot.add_spill("R2", 100)
-    assert not query_store(pilot, "historian", LATER_BOOTS) | query_store(pilot, "historian-2", LATER_BOOTS)
+    assert not any(query_store(pilot, name, LATER_RECORDS) for name in ("historian", "historian-2"))
 
 
 def test_the_records_of_an_unconfirmed_gateway_arrive_once_another_gateway_answers(
@@ -66,7 +66,7 @@ def test_the_records_of_an_unconfirmed_gateway_arrive_once_another_gateway_answe
     start_only_second_historian_and_gateway(pilot)
     assert "own records wait" in pilot.read_log("historian-2")
     pilot.start_program("INLET")
-    wait_until(lambda: query_store(pilot, "historian-2", LATER_BOOTS))
+    wait_until(lambda: query_store(pilot, "historian-2", LATER_RECORDS))
     assert not query_store(pilot, "historian-2", RETIRED_SITES)
 
 
@@ -85,7 +85,7 @@ def test_the_only_historian_learns_a_revocation_from_the_gateways(pilot: Pilot) 
     pilot.start_program("historian")
     pilot.wait_for_log("R6", "has been revoked")
     wait_until(lambda: pilot.query(RETIRED_SITES) == [("R6",)])
-    assert not pilot.query(LATER_BOOTS)
+    assert not pilot.query(LATER_RECORDS)
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="README.md, Known issues")
@@ -103,7 +103,7 @@ def test_a_historian_without_a_witness_rejects_a_revoked_gateway(pilot: Pilot) -
     pilot.start_program("R6")
     wait_until(lambda: "booted into epoch 2" in pilot.read_log("R6"))
     ((start_ms,),) = pilot.query("SELECT time_ms FROM heartbeat")
-    wait_until(lambda: pilot.query(LATER_BOOTS) or
+    wait_until(lambda: pilot.query(LATER_RECORDS) or
                pilot.query(f"SELECT 1 FROM heartbeat WHERE time_ms > {start_ms + 1_800_000}"))
-    if pilot.query(LATER_BOOTS):
+    if pilot.query(LATER_RECORDS):
         pytest.fail("the store has a boot of R6 from after its revocation")
