@@ -31,8 +31,7 @@ above the real ones.
 
 ## Open
 
-- A chaos run that is too slow for all its faults counts as skipped.
-- `test_resume.py` must stop a run of about half a second before its end.
+- A chaos run that is too slow for all its faults, even at [a quarter of its speed](checks-made-strict.md), counts as skipped.
 - `test_a_reset_outlasts_a_replaced_disk_and_a_restart_of_the_historian` once counted two unknown volumes for one, under ASan with
   about a tenth of a core. It has passed every run since. A guess, that it depends on the meter moving before the new controller's first
   reading, was wrong: it passes with a pause there. [A pause just after the reset](open-limits-of-returns.md) causes it.

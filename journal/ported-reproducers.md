@@ -5,7 +5,7 @@
 Of the 126 scripts for fixed bugs, 82 passed, 2 showed a bug and 42 had no verdict. The harnesses waited for an operator key that `watch` no longer prints.
 Several passes meant little too: those PLCs had control block version 1, so their sites ran in shadow mode and drove nothing. [An earlier port](stale-reproducers.md) was not kept.
 
-[ported-reproducers.patch](ported-reproducers.patch) is the port. It needs python3-pymodbus, and the programs of 12c0ac0, which need libmodbus, for two scripts.
+[ported-reproducers.patch](ported-reproducers.patch) is the port, which `../shared/reproducers` now has, so skip `patch` below. It needs python3-pymodbus, and the programs of 12c0ac0, which need libmodbus, for two scripts.
 
 ```sh
 cp -r ../shared/reproducers ../shared/cases DIR && chmod -R u+w DIR
@@ -44,7 +44,7 @@ The unchanged scripts were not run there again, so the ported PLCs themselves ha
 | ad8d7c51 | `orders`, `record`, `ring_resend_delays_lockout`, and 17 of `operator` | 56 | 0 | 1 |
 
 The whole set takes 36 minutes with four jobs on a busy machine. On e6119a02 the one without a verdict was `ring_resend_delays_lockout`, which did not log its 100,000 records in time, at a load average near 150 on 32 cores.
-On ad8d7c51 it was `removal_behind_revoked_relay`, whose first spill was not booked. It may have preceded the meter's first reading; that was not traced.
+On ad8d7c51 it was `removal_behind_revoked_relay`, whose first spill was not booked. It may have preceded the meter's first reading; [it can](checks-made-strict.md).
 The bug of `restore_writes_unused_store` was still a known issue on 3cb40b1b; `restore` now refuses that case.
 
 ## Wrong guesses

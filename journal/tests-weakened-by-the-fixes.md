@@ -1,21 +1,21 @@
 # Tests that the fixes made less strict
 
-**Status.** Open, except where a row says otherwise. The figures are from bd7ab646.
+**Status.** The outcomes are from [a later review](checks-made-strict.md). The other figures are from bd7ab646.
 
 **Found by** four testers of the fixes, who compared each changed test with c8044460. None of them wrote the changes.
 
-| test | what it no longer shows |
-| --- | --- |
-| `tests/comparison/test_rain_permits.py` | Five tests moved from `standard/90000` to `flat/90003`, whose storage survives [safe depths](safe-depths.md). On the old town the defaults save 152 m3 of `passive`'s 3,237, where c8044460 saved 2,836. That is 5%, and the test requires 95%. Of other generated towns, one storm each, four kept 0 to 28% of their saving, and three over 80%. |
-| `tests/fault_search/CMakeLists.txt` | The seeds 94102267 (PF2) and 94101384 (PF3) pass, although both bugs are open. The planted bugs `ignore_bottlenecks` and `store_without_permit` were in no test; the first now has one. |
-| `tests/control/rain_plan_test.cpp` | It uses another family of town. The equality of the storing sites became a loop over notes, which passes with none. A depth fraction replaces the assertion on `target_factor`. |
-| `tests/control/commissioning_test.cpp` | `BranchesBeyondTheNeighbourTable...` skips the storage trial and the safe depths. |
-| `tests/evaluation/test_regression_storms.py` | `test_a_regulator_that_pump_runs_fill...` dropped its case with `rest_delay_s = 0`, and gained others. The step at `old-town/60/940016` went from 32 seeds to 8, although its bound is now 0. |
-| `tests/deployment/test_replaced_sites.py` | It checks a line of the log, and not that the PLC gets no setting. |
-| `tests/fault_search/device_checker.cpp` | `lacks_witness` excuses any `at_crest` step for an hour after a sensor fault, even one spike, and any in shadow mode after a pause or a bad response. The product's rule needs 35 s without a level, or a PLC that may have stopped. |
-| `tests/log/status_stamp_test.cpp` | `P3AnUnseenStepOfTheHistoriansClockIsNoStepOfASites` restarted a site across the historian's correction. Its replacement keeps the boot running, so it missed VR6. [That fix](false-lead-of-an-ended-boot.md) added a test with a restart. |
-| `tests/analysis/period_report_test.cpp` | The expected duration of `RandomPeriods` copies the implementation's threshold of 185 s. |
-| `tests/peers/test_revocation.py` | It is as strict for the reported case, but checks only boot records, and has no historian that runs while cut off ([VO4](healed-historian-takes-revoked-records.md)). |
+| test | what it no longer shows | outcome |
+| --- | --- | --- |
+| `tests/comparison/test_rain_permits.py` | Five tests moved from `standard/90000` to `flat/90003`, whose storage survives [safe depths](safe-depths.md). On the old town the defaults save 152 m3 of `passive`'s 3,237, where c8044460 saved 2,836. That is 5%, and the test requires 95%. Of other generated towns, one storm each, four kept 0 to 28% of their saving, and three over 80%. | **Open**, with an expected failure on the old town, where the defaults now save nothing: `test_safe_depths_keep_the_saving_of_a_standard_town`. |
+| `tests/fault_search/CMakeLists.txt` | The seeds 94102267 (PF2) and 94101384 (PF3) pass, although both bugs are open. The planted bugs `ignore_bottlenecks` and `store_without_permit` were in no test; the first now has one. | Every planted bug has a test; `store_without_permit` no longer exists. **Open** for the two seeds. |
+| `tests/control/rain_plan_test.cpp` | It uses another family of town. The equality of the storing sites became a loop over notes, which passes with none. A depth fraction replaces the assertion on `target_factor`. | Closed by reading. The test requires a note, and the equality with those sites counted. `target_factor` no longer depends on flooding. |
+| `tests/control/commissioning_test.cpp` | `BranchesBeyondTheNeighbourTable...` skips the storage trial and the safe depths. | **Open**; not reached. |
+| `tests/evaluation/test_regression_storms.py` | `test_a_regulator_that_pump_runs_fill...` dropped its case with `rest_delay_s = 0`, and gained others. The step at `old-town/60/940016` went from 32 seeds to 8, although its bound is now 0. | Restored: both the case and the 32 seeds pass. |
+| `tests/deployment/test_replaced_sites.py` | It checks a line of the log, and not that the PLC gets no setting. | Restored: the PLC must get no setting from that boot. 12 of 12 runs passed. |
+| `tests/fault_search/device_checker.cpp` | `lacks_witness` excuses any `at_crest` step for an hour after a sensor fault, even one spike, and any in shadow mode after a pause or a bad response. The product's rule needs 35 s without a level, or a PLC that may have stopped. | Narrowed: spikes excuse only their own time, and an outage only if it can have left 35 s between two samples. The suite's 90 searches with devices, orders or epochs pass. |
+| `tests/log/status_stamp_test.cpp` | `P3AnUnseenStepOfTheHistoriansClockIsNoStepOfASites` restarted a site across the historian's correction. Its replacement keeps the boot running, so it missed VR6. [That fix](false-lead-of-an-ended-boot.md) added a test with a restart. | Closed by that test. |
+| `tests/analysis/period_report_test.cpp` | The expected duration of `RandomPeriods` copies the implementation's threshold of 185 s. | Closed by reading: 185 s is the manual's `refresh_s` and 3 minutes. |
+| `tests/peers/test_revocation.py` | It is as strict for the reported case, but checks only boot records, and has no historian that runs while cut off ([VO4](healed-historian-takes-revoked-records.md)). | It now checks records of every kind but `gap`. 10 of 10 runs passed. VO4 is fixed, and has only unit tests. |
 
 The mock PLC of the scripts for SF3 and SF6 reads 0.1 m downstream, which is now an unconfirmed offset. Its pump is then never taken over, so they did not reach their checks. With 0.02 m it is.
 

@@ -1,6 +1,6 @@
 # `apply`, `revoke` and `rotate-keys` left files unsynced
 
-**Found by** the first test of directory syncs, `tests/deployment/test_syncs.py`.
+**Found by** the first test of directory syncs, `tests/deployment/test_syncs.py`, which [a review of the checks](checks-made-strict.md) added.
 
 **How it showed.** The test runs a command under strace, and applies the rule of fsync(2) to its system calls. Each of the three commands exited 0 with files that a power loss could still undo.
 No power was cut, so the effects are from reading the code.
