@@ -30,3 +30,6 @@ A trace of each historian's orders, copies and attempts showed four causes. The 
 
 In 750000088, 1 of the next 500 seeds, the copy of one part of a release was lost. A peer had the part with the request's id and sent it, so the release was listed as done while an override still ran.
 That part is now copied only after the others, which costs a release of several orders one more round trip to the gateways. `FaultSearch.ReleaseRegression750000088` failed before.
+
+A tester then found that this release never timed out without a gateway (YO1): the part that waited counted as queued, which restarts the client's timeout. It now counts so only while the part that it awaits is queued.
+`OutdatedView.TheTimeoutOfAReleaseOfTwoOrdersRunsWithoutAGateway` shows it.

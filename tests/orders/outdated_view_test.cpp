@@ -39,6 +39,19 @@ TEST_F(OutdatedView, P1ALockoutIsUnverifiedWhileAHistorianWithPeersIsCutOff) {
   EXPECT_FALSE(is_unverified());
 }
 
+TEST_F(OutdatedView, TheTimeoutOfAReleaseOfTwoOrdersRunsWithoutAGateway) {
+  submit_order(kOverride, 86'400);
+  network.run_for(600);
+  network.sites[0].stop();
+  submit_order(kOverride, 86'400);
+  network.run_for(60);
+  Client client = start_client(kRelease);
+  repeat_submission(client);
+  network.run_for(60);
+  ASSERT_EQ(read_orders().size(), 4);
+  EXPECT_EQ(repeat_submission(client).is_copy_queued, false);
+}
+
 TEST_F(OutdatedView, AnOverrideThatIsNoLongerSentDoesNotEndTheRunningOne) {
   const uint32_t running_id = submit_order(kOverride, 86'400);
   network.run_for(600);

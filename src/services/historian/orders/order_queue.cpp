@@ -410,7 +410,7 @@ std::vector<Order> OrderQueue::take_due_copies(int64_t now_ms, const OrderView& 
     const bool is_unknown_to_peers = has_peers() && !order.has_copy && copy_index_.count_copies(order) == 0;
     const int64_t advance_ms = is_unknown_to_peers ? kCopyRetryPeriodMs - kFirstCopyRetryPeriodMs : 0;
     if (due_ms - advance_ms <= now_ms && unanswered_copy_counts_[reference] < kMaxUnansweredCount &&
-        !has_uncopied_part(order) && (!may_have_ended || is_end_known(view, reference)) &&
+        find_uncopied_part(order) == nullptr && (!may_have_ended || is_end_known(view, reference)) &&
         (!has_peers() || is_covered(view, reference) ||
          std::ranges::none_of(actuators_.at(reference.first).list_direct_successors(order.id),
                               awaits_copy))) {

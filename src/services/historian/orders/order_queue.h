@@ -64,9 +64,10 @@ class OrderQueue {
   bool has_held_lockouts() const { return has_held_lockouts_; }
   // Whether the site has had orders, and the store has lost commits.
   bool may_have_lost_orders(SiteIndex site) const;
-  // Whether the gateways have yet to be asked for the first copy of `order`.
+  // Whether the gateways have yet to be asked for the first copy of `order`, or of a part that it awaits.
   bool is_copy_queued(const StoredOrder& order) const {
-    const auto due = copy_due_ms_.find({get_actuator(order), order.id});
+    const StoredOrder* part = find_uncopied_part(order);
+    const auto due = copy_due_ms_.find({get_actuator(order), part != nullptr ? part->id : order.id});
     return !order.is_replicated() && due != copy_due_ms_.end() && due->second == 0;
   }
   // Also for those that await a current view.
@@ -142,7 +143,7 @@ class OrderQueue {
   bool is_followed_by_unknown_order(const OrderReference& reference) const;
   bool is_end_known(const OrderView& view, const OrderReference& reference) const;
   bool is_waiting_for_copy(ActuatorId actuator, const DueOrder& due) const;
-  bool has_uncopied_part(const StoredOrder& release) const;
+  const StoredOrder* find_uncopied_part(const StoredOrder& release) const;
   bool may_have_unstored_end(const StoredOrder& order) const;
   bool has_due_command(ActuatorId actuator) const;
   void withdraw_override(const StoredOrder& order);

@@ -81,14 +81,16 @@ bool OrderQueue::is_waiting_for_copy(ActuatorId actuator, const DueOrder& due) c
 }
 
 // A peer or a new store would take the copy of the part with the request's id for the whole release.
-bool OrderQueue::has_uncopied_part(const StoredOrder& release) const {
+const StoredOrder* OrderQueue::find_uncopied_part(const StoredOrder& release) const {
   const ActuatorId actuator = get_actuator(release);
-  return is_release(release.action) &&
-         std::any_of(copy_due_ms_.lower_bound({actuator, 0}),
-                     copy_due_ms_.upper_bound({actuator, UINT32_MAX}), [&](const auto& item) {
-                       const StoredOrder& part = *find_order(actuator, item.first.second);
-                       return !part.has_copy && part.id == derive_release_part_id(release.id, part.target_id);
-                     });
+  for (auto due = copy_due_ms_.lower_bound({actuator, 0});
+       is_release(release.action) && due != copy_due_ms_.end() && due->first.first == actuator; ++due) {
+    const StoredOrder* part = find_order(actuator, due->first.second);
+    if (!part->has_copy && part->id == derive_release_part_id(release.id, part->target_id)) {
+      return part;
+    }
+  }
+  return nullptr;
 }
 
 // A report that lacks a lockout can overtake the outcome of a peer's release. A new PLC has had no release.
