@@ -22,4 +22,4 @@ Now a site also votes for a historian that has measured its error, or that saw i
 which ends the false levels in the first seconds of a clock that is behind. After a step of its clock, it assumes that the peers differ by that step until they answer.
 The tests are `SitesThatBootWithAPeersWrongClockOutvoteNoRightHistorian` and `AClockThatIsSetBackMisdatesNoLevelBeforeThePeerAndTheSitesAnswer`. They were not run without the fix. Two of the tester's three scripts failed here without it, and all three pass with it.
 
-**Left open.** A right historian that itself restarts during such a power cut is still outvoted: nothing then shows whose clock moved. A historian that has reached no peer since its start has only its own clock, like an only historian, and its peers later copy what it dated meanwhile (`KnownBugAWrongClockWithoutAPeerMisdatesLevelsInEveryStore`). A site with a wrong clock is not corrected by an outvoted historian, so its levels are stored under both dates.
+**Left open.** If a historian returns with a wrong clock and most sites have booted meanwhile, nothing shows whose clock moved, so it trusts its own. A historian that has reached no peer since its start has only its own clock, like an only historian, and its peers later copy what it dated meanwhile (`KnownBugAWrongClockWithoutAPeerMisdatesLevelsInEveryStore`). A site with a wrong clock is not corrected by an outvoted historian, so its levels are stored under both dates.

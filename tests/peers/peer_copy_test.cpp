@@ -612,6 +612,13 @@ TEST_P(PeerCopyTest, SitesThatBootWithAPeersWrongClockOutvoteNoRightHistorian) {
   start_historian(0);
   run_ticks(2);
   send_stamped_level(3, 2);
+  // A second one also restarts the first historian.
+  now_ms += 1'000'000;
+  clock_leads_ms[1] = -1'800'000;
+  start_historian(0);
+  start_historian(1);
+  run_ticks(2);
+  send_stamped_level(4, 3);
 }
 
 TEST_P(PeerCopyTest, AClockThatIsSetBackMisdatesNoLevelBeforeThePeerAndTheSitesAnswer) {

@@ -27,12 +27,12 @@ std::optional<StoreHealth> read_health(const StoreLocation& location, uint32_t d
     StoreHealth health{.heartbeat_ms = completeness.heartbeat_ms,
                        .is_catching_up = completeness.is_catching_up};
     const std::vector<SiteStatus> statuses = reader.read_statuses();
-    const std::vector<int64_t> leads_ms = read_last_leads_ms(reader.get_database(), statuses.size());
-    for (auto lead_ms = leads_ms.begin(); const SiteStatus& status : statuses) {
+    const std::vector<ClockStep> leads = read_last_leads(reader.get_database(), statuses.size());
+    for (auto lead = leads.begin(); const SiteStatus& status : statuses) {
       health.status_times_ms.push_back(status.time_ms ? *status.time_ms + status.clock_lead_ms : 0);
       health.agreeing_clock_count +=
-          status.time_ms && is_lead_explained(status.clock_lead_ms, *lead_ms) ? 1 : 0;
-      ++lead_ms;
+          status.time_ms && is_lead_explained(status.clock_lead_ms, lead->step_ms) ? 1 : 0;
+      ++lead;
       health.is_unreachable.push_back(status.reachability != Reachability::kReachable);
     }
     return health;

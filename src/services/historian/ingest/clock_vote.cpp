@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "services/historian/store/clock_step_table.h"
-
 namespace stormmesh {
 namespace {
 
@@ -14,17 +12,19 @@ bool are_leads_equal(int64_t lead_ms, int64_t other_lead_ms) {
 
 }  // namespace
 
-std::vector<int64_t> read_last_leads_ms(Database& database, size_t site_count) {
-  std::vector<int64_t> leads_ms(site_count);
-  for (Statement query(database,
-                       "SELECT site_id, (SELECT step_ms FROM clock_steps WHERE site_id = sites.site_id "
-                       "ORDER BY epoch DESC LIMIT 1) FROM sites");
+std::vector<ClockStep> read_last_leads(Database& database, size_t site_count) {
+  std::vector<ClockStep> leads(site_count);
+  for (Statement query(
+           database,
+           "SELECT sites.site_id, epoch, step_ms FROM sites CROSS JOIN clock_steps AS steps WHERE "
+           "steps.site_id = sites.site_id AND epoch = "
+           "(SELECT max(epoch) FROM clock_steps WHERE site_id = sites.site_id)");
        query.step();) {
     if (const auto site = query.get<size_t>(0); site < site_count) {
-      leads_ms[site] = query.get(1);
+      leads[site] = {static_cast<SiteIndex>(site), query.get<uint32_t>(1), kHistorianClock, query.get(2)};
     }
   }
-  return leads_ms;
+  return leads;
 }
 
 bool is_lead_explained(int64_t lead_ms, int64_t measured_lead_ms) {
@@ -33,8 +33,8 @@ bool is_lead_explained(int64_t lead_ms, int64_t measured_lead_ms) {
 
 ClockVote::ClockVote(Database& database, const Catalogue& catalogue)
     : quorum_(std::ranges::count(catalogue, false, &CatalogueSite::is_retired) / 2 + 1) {
-  for (const int64_t lead_ms : read_last_leads_ms(database, catalogue.size())) {
-    voters_.push_back({lead_ms});
+  for (const ClockStep& lead : read_last_leads(database, catalogue.size())) {
+    voters_.push_back({.measured_lead_ms = lead.step_ms, .epoch = lead.epoch});
   }
 }
 
@@ -46,8 +46,9 @@ void ClockVote::set_peer_leads(std::vector<int64_t> leads_ms) {
 
 void ClockVote::set_site_lead(SiteIndex site, uint32_t epoch, int64_t lead_ms) {
   Voter& voter = voters_[site];
-  // The historian's clock is not set during its boot, so a change across the site's boot is the site's.
-  if (epoch != voter.epoch && voter.lead_ms && is_lead_explained(*voter.lead_ms, voter.measured_lead_ms)) {
+  // A change across the site's boot counts as that of the site's clock.
+  if (epoch > voter.epoch && voter.epoch != 0 &&
+      is_lead_explained(voter.lead_ms.value_or(0), voter.measured_lead_ms)) {
     voter.measured_lead_ms = lead_ms;
   }
   voter.lead_ms = lead_ms;

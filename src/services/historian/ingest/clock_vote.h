@@ -7,12 +7,12 @@
 #include <vector>
 
 #include "services/historian/store/catalogue.h"
-#include "services/historian/store/database.h"
+#include "services/historian/store/clock_step_table.h"
 
 namespace stormmesh {
 
-// By site: the lead that was measured for its last boot, or 0.
-std::vector<int64_t> read_last_leads_ms(Database& database, size_t site_count);
+// By site: the lead of its last measured boot. The epoch and the lead are 0 if there is none.
+std::vector<ClockStep> read_last_leads(Database& database, size_t site_count);
 
 // Whether a site's `lead_ms` shows no error of the historian's clock.
 bool is_lead_explained(int64_t lead_ms, int64_t measured_lead_ms);
