@@ -12,3 +12,5 @@ Requiring only one replica off the site's disk would have passed the tester's ca
 **Cost.** While only one of several gateways answers, all new records and the totals that include them are marked provisional.
 
 **Left open.** In a deployment with one gateway, one replica counts, also for that site's own records. Otherwise they would never be final.
+Keeping them provisional was tried, and undone: it fails `P2ARecordWithoutAReplicaIsProvisionalUntilItHasOne`, and saves no record. A third copy needs a replica on a site that is no gateway, which is a new feature.
+The expected failure is `Replicas.KnownBugAnOnlyGatewaysFinalRecordsAreLostWithTwoDisks`.

@@ -21,5 +21,7 @@ Readers avoid a store with which fewer than half as many sites agree as with ano
 Now a site also votes for a historian that has measured its error, or that saw its clock change across its boot, and readers count such sites too. Most sites must have voted. Until then a historian whose peer differs corrects nothing,
 which ends the false levels in the first seconds of a clock that is behind. After a step of its clock, it assumes that the peers differ by that step until they answer.
 The tests are `SitesThatBootWithAPeersWrongClockOutvoteNoRightHistorian` and `AClockThatIsSetBackMisdatesNoLevelBeforeThePeerAndTheSitesAnswer`. They were not run without the fix. Two of the tester's three scripts failed here without it, and all three pass with it.
+The third script then still failed in one of three runs: statuses that a gateway had kept were committed before the peer's first answer. A level whose date needs a correction now waits for that answer, for at most 15 s after a start
+(`AStartWithASlowClockMisdatesNoLevelThatPrecedesThePeersAnswer`, not run without the fix).
 
 **Left open.** If a historian returns with a wrong clock and most sites have booted meanwhile, nothing shows whose clock moved, so it trusts its own. A historian that has reached no peer since its start has only its own clock, like an only historian, and its peers later copy what it dated meanwhile (`KnownBugAWrongClockWithoutAPeerMisdatesLevelsInEveryStore`). A site with a wrong clock is not corrected by an outvoted historian, so its levels are stored under both dates.

@@ -594,6 +594,7 @@ TEST_P(PeerCopyTest, AHistorianWithAWrongClockMisdatesNoLevelAndMeasuresNoLead) 
 TEST_P(PeerCopyTest, SitesThatBootWithAPeersWrongClockOutvoteNoRightHistorian) {
   catalogue[1].is_retired = true;
   start_historian(0);
+  run_ticks(3);
   const auto send_stamped_level = [&](uint32_t depth_mm, uint32_t epoch) {
     const Status status{
         .depth_mm = depth_mm,
@@ -631,9 +632,21 @@ TEST_P(PeerCopyTest, AClockThatIsSetBackMisdatesNoLevelBeforeThePeerAndTheSitesA
   }
 }
 
+TEST_P(PeerCopyTest, AStartWithASlowClockMisdatesNoLevelThatPrecedesThePeersAnswer) {
+  clock_leads_ms[1] = -900'000;
+  start_historian(1);
+  const int64_t date_ms = now_ms;
+  send_status(1, {0, date_ms, Status{1}});
+  run_ticks(4);
+  EXPECT_EQ(query_store(1, "SELECT min(time_ms) FROM level_rows"), date_ms);
+}
+
 TEST_P(PeerCopyTest, KnownBugAWrongClockWithoutAPeerMisdatesLevelsInEveryStore) {
   clock_leads_ms[1] = 900'000;
+  loss = 1;
   start_historian(1);
+  run_ticks(4);
+  loss = 0;
   const Status status{.depth_mm = 1, .progress = UploadProgress{.last_key = {1, 1}}};
   send_status(0, {0, now_ms, status, true});
   send_status(1, {0, now_ms, status, true});

@@ -107,7 +107,7 @@ class Historian::Implementation {
     catch_up.set_unread_replicas(replicator.may_hold_unread_records(now_ms));
     if (has_peers()) {
       peers.begin_commit();
-      archive.get_clock_vote().set_peer_leads(peers.list_clock_leads_ms());
+      archive.get_clock_vote().set_peer_leads(peers.get_clocks());
       catch_up.set_peer_copies(peers.list_copies(replicator.has_found_lost_records()));
       archive.get_monitor().set_peer_state(peers.has_silent_peer(), catch_up.has_stalled_copy());
     }

@@ -38,8 +38,9 @@ ClockVote::ClockVote(Database& database, const Catalogue& catalogue)
   }
 }
 
-void ClockVote::set_peer_leads(std::vector<int64_t> leads_ms) {
-  peer_leads_ms_ = std::move(leads_ms);
+void ClockVote::set_peer_leads(PeerClocks clocks) {
+  is_answer_due_ = clocks.is_answer_due;
+  peer_leads_ms_ = std::move(clocks.leads_ms);
   std::erase_if(peer_leads_ms_, [](int64_t lead_ms) { return are_leads_equal(0, lead_ms); });
   count_votes();
 }

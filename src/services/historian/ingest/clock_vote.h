@@ -17,16 +17,22 @@ std::vector<ClockStep> read_last_leads(Database& database, size_t site_count);
 // Whether a site's `lead_ms` shows no error of the historian's clock.
 bool is_lead_explained(int64_t lead_ms, int64_t measured_lead_ms);
 
+struct PeerClocks {
+  std::vector<int64_t> leads_ms;
+  bool is_answer_due = false;  // The boot is so recent that a running peer may not have answered.
+};
+
 // Each lead is that of another clock over this historian's.
 class ClockVote {
  public:
   ClockVote(Database& database, const Catalogue& catalogue);
 
-  void set_peer_leads(std::vector<int64_t> leads_ms);
+  void set_peer_leads(PeerClocks clocks);
   void set_site_lead(SiteIndex site, uint32_t epoch, int64_t lead_ms);
 
   // Whether a peer's clock differs, and most votes are only for that one, or most sites have yet to vote.
   bool is_outvoted() const { return is_outvoted_; }
+  bool is_answer_due() const { return is_answer_due_; }
 
  private:
   struct Voter {
@@ -41,6 +47,7 @@ class ClockVote {
   size_t quorum_;
   std::vector<int64_t> peer_leads_ms_;  // Only those of clocks that differ.
   bool is_outvoted_ = false;
+  bool is_answer_due_ = false;
 };
 
 }  // namespace stormmesh

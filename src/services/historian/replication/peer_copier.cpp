@@ -385,13 +385,15 @@ HistorianBootIds PeerCopier::list_copied_boot_ids() const {
   return boot_ids;
 }
 
-std::vector<int64_t> PeerCopier::list_clock_leads_ms() const {
+PeerClocks PeerCopier::get_clocks() const {
   std::vector<int64_t> leads_ms = rows_.list_clock_leads_ms();
   if (options_.has_readers &&
       std::ranges::any_of(peers_, [](const Peer& peer) { return !peer.boot_id && !peer.is_silent(); })) {
     leads_ms.push_back(-options_.clock_step_ms);
   }
-  return leads_ms;
+  // The first tick sends the request, and the second repeats it.
+  const auto is_due = [](const Peer& peer) { return !peer.boot_id && peer.unanswered_tick_count <= 2; };
+  return {std::move(leads_ms), std::ranges::any_of(peers_, is_due)};
 }
 
 bool PeerCopier::is_peer_ahead(SiteIndex site, RecordKey last_key) const {

@@ -16,6 +16,7 @@
 
 #include "services/historian/historian.h"
 #include "services/historian/ingest/catch_up.h"
+#include "services/historian/ingest/clock_vote.h"
 #include "services/historian/ingest/status_collector.h"
 #include "services/historian/replication/peer_messages.h"
 #include "services/historian/replication/peer_rows.h"
@@ -53,8 +54,8 @@ class PeerCopier {
   PeerCopies list_copies(bool has_lost_records) const;
   // See Historian.
   HistorianBootIds list_copied_boot_ids() const;
-  // As PeerRowCopier's. A peer that has yet to answer counts as agreeing with the clock before its last step.
-  std::vector<int64_t> list_clock_leads_ms() const;
+  // A peer that has yet to answer counts as agreeing with the clock before its last step.
+  PeerClocks get_clocks() const;
   // Whether a peer is about to supply records of `site`, which the radio then need not carry.
   bool is_peer_ahead(SiteIndex site, RecordKey last_key) const;
   bool has_work() const { return !copies_.empty() || rows_.has_rows(); }

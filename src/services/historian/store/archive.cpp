@@ -189,11 +189,25 @@ void Archive::replay_order_records(int64_t now_ms, std::span<const SiteIndex> si
   transaction.commit();
 }
 
+void Archive::store_levels() {
+  const ClockVote& vote = get_clock_vote();
+  for (const DatedStatus& level : std::exchange(unstored_levels_, {})) {
+    if (vote.is_answer_due() && level.corrected_ms != level.site_ms) {
+      unstored_levels_.push_back(level);
+    } else if (levels_ && level_horizon_) {
+      const int64_t date_ms = vote.is_outvoted() ? level.site_ms : level.corrected_ms;
+      levels_->insert_status(level.site, date_ms, level.status);
+      level_horizon_->record_level(date_ms);
+    }
+  }
+}
+
 void Archive::commit_items(int64_t now_ms, std::span<const ReceivedItem> items, const StatusBatch& statuses) {
   Transaction transaction(database_);
   for (const ReceivedEntry& entry : statuses.entries) {
     add_entry(now_ms, entry);
   }
+  store_levels();
   for (const ReceivedItem& item : items) {
     decode_item(now_ms, item);
   }
@@ -246,10 +260,9 @@ void Archive::add_entry(int64_t now_ms, const ReceivedEntry& received) {
     return;
   }
   statuses_.add_entry(received);
-  if (status != nullptr && levels_ && level_horizon_) {
-    const int64_t date_ms = statuses_.correct_status_date_ms(received);
-    levels_->insert_status(received.entry.origin, date_ms, *status);
-    level_horizon_->record_level(date_ms);
+  if (status != nullptr && levels_) {
+    unstored_levels_.push_back(
+        {received.entry.origin, received.entry.time_ms, statuses_.correct_status_date_ms(received), *status});
   }
   if (status != nullptr && status->progress) {
     edit_site(received.entry.origin).progress = status->progress;

@@ -75,6 +75,14 @@ class Archive {
     std::vector<int64_t> fault_times_ms;   // Of each ledger, before this commit.
   };
 
+  struct DatedStatus {
+    SiteIndex site = 0;
+    int64_t site_ms = 0;  // Its own date.
+    int64_t corrected_ms = 0;
+    Status status;
+  };
+
+  void store_levels();
   void commit_items(int64_t now_ms, std::span<const ReceivedItem> items, const StatusBatch& statuses);
   SiteState& edit_site(SiteIndex index);
   void add_entry(int64_t now_ms, const ReceivedEntry& received);
@@ -104,6 +112,7 @@ class Archive {
   CatchUp catch_up_;
   ReceiptScheduler receipts_;
   std::vector<SiteState> sites_;
+  std::vector<DatedStatus> unstored_levels_;  // A corrected one waits while a peer's time is due.
   std::vector<SiteIndex> changed_sites_;
   std::vector<SiteKeyRange> stored_ranges_;
 };
