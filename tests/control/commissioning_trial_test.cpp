@@ -1,6 +1,5 @@
 // What commissioning takes from its trial run.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <initializer_list>
 #include <string>
@@ -511,20 +510,35 @@ TEST(CommissioningTrial, P4ThePoolTableResolvesTheAreaAboveACrown) {
   EXPECT_NEAR(area_m2, 301, 15);
 }
 
-TEST(CommissioningKnownBugs, AnOutageAtTheModelsStartLowersNoShare) {
-  const auto compute_share_mlps = [](const std::string& condition) {
-    const std::string sections = "[CONTROLS]\nRULE Outage\nIF SIMULATION TIME " + condition +
-                                 "\nTHEN ORIFICE Throttle SETTING = 0.5\nELSE ORIFICE Throttle SETTING = "
-                                 "1\n[ORIFICES]\nThrottle Inlet Plant SIDE 0 0.6";
-    return commission_city(make_city({{"Throttle Inlet Plant 100 0.013 0 0 0 0.2\n[ORIFICES]", sections},
-                                      {"Throttle CIRCULAR 1 0", "Throttle RECT_CLOSED 0.25 0.25"}}))
+TEST(CommissioningTrial, AnOutageAtTheModelsStartLowersNoShare) {
+  const auto make_rule = [](const std::string& name, const std::string& condition,
+                            const std::string& setting) {
+    return "RULE " + name + "\nIF SIMULATION " + condition + "\nTHEN ORIFICE Throttle SETTING = " + setting +
+           "\n";
+  };
+  const auto make_outage = [&](const std::string& condition) {
+    return make_rule("Outage", condition, "0.5") + "ELSE ORIFICE Throttle SETTING = 1\n";
+  };
+  const auto compute_share_mlps = [](const std::string& rules) {
+    const std::string sections = "[CONTROLS]\n" + rules + "[ORIFICES]\nThrottle Inlet Plant SIDE 0 0.6";
+    return commission_city(
+               make_city({{"Throttle Inlet Plant 100 0.013 0 0 0 0.2\n[ORIFICES]", sections},
+                          {"Throttle CIRCULAR 1 0", "Throttle RECT_CLOSED 0.25 0.25"},
+                          {"END_TIME", "START_DATE 01/31/2020\nEND_DATE 01/31/2020\nEND_TIME"},
+                          {"Rain 0 0", "Rain 0 0\nSchedule 0 0.5\nSchedule 1 0.5\nSchedule 1.1 1"}}))
         .sites[kTank]
         .share_mlps;
   };
-  const uint32_t expected_mlps = compute_share_mlps("> 1");
-  const uint32_t share_mlps = compute_share_mlps("< 1");
-  EXPECT_GT(share_mlps, 0.45 * expected_mlps);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(share_mlps, expected_mlps), "expected_mlps");
+  const uint32_t expected_mlps = compute_share_mlps(make_outage("TIME > 1"));
+  for (const std::string& rules :
+       {make_outage("TIME < 1"), make_outage("CLOCKTIME < 13:00"), make_outage("DATE < 02/02/2020"),
+        make_rule("Start", "TIME = 0", "0.5") + make_rule("End", "TIME = 1", "1"),
+        make_rule("Schedule", "TIME > 0", "TIMESERIES Schedule")}) {
+    EXPECT_GE(compute_share_mlps(rules), expected_mlps) << rules;
+  }
+  // A setting that no later event takes back is the plant's capacity.
+  EXPECT_LT(compute_share_mlps(make_rule("Start", "TIME = 0", "0.5") + make_rule("Later", "TIME > 1", "0.4")),
+            expected_mlps);
 }
 
 TEST(OutletGauge, DetectsNoDriftWhereWaterStandsInDryWeather) {

@@ -28,7 +28,7 @@ StormCheckpoint fill_storage(StormRunner& runner, std::span<const StoringSite> s
 HandoverTrial::HandoverTrial(const City& city, std::span<const StoringSite> full_sites, StormRunner& runner)
     : city_(city), runner_(runner), empty_checkpoint_(fill_storage(runner, {})) {
   // A large tank with a small catchment fills only in longer rain than this.
-  StormRunner full_runner(city, runner.get_thread_count(), full_sites);
+  StormRunner full_runner(city, runner.get_thread_count(), runner.get_rule_clocks_ms(), full_sites);
   full_checkpoint_ = fill_storage(full_runner, full_sites);
 }
 

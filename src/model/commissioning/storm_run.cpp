@@ -138,10 +138,12 @@ City make_storm_city(const City& city, std::span<const StoringSite> full_sites) 
 
 }  // namespace
 
-StormRunner::StormRunner(const City& city, size_t thread_count, std::span<const StoringSite> full_sites)
+StormRunner::StormRunner(const City& city, size_t thread_count, std::vector<int64_t> rule_clocks_ms,
+                         std::span<const StoringSite> full_sites)
     : city_(city),
       thread_count_(thread_count),
-      solver_(make_trial_solver(make_storm_city(city, full_sites), thread_count)),
+      rule_clocks_ms_(std::move(rule_clocks_ms)),
+      solver_(make_trial_solver(make_storm_city(city, full_sites), thread_count, rule_clocks_ms_)),
       initial_state_(solver_->save_state()) {}
 
 void StormRunner::select_rain(std::span<const CurvePoint> steps_mm_per_h) {

@@ -40,8 +40,10 @@ using StormCheckpoint = native::DecomposedSolver::State;
 // much of it in a cloudburst.
 class StormRunner {
  public:
-  // Those of `full_sites` that are tanks start full. `city` must outlive this object.
-  StormRunner(const City& city, size_t thread_count, std::span<const StoringSite> full_sites = {});
+  // Those of `full_sites` that are tanks start full. `city` must outlive this object. `rule_clocks_ms` is
+  // TrialRun's.
+  StormRunner(const City& city, size_t thread_count, std::vector<int64_t> rule_clocks_ms,
+              std::span<const StoringSite> full_sites = {});
 
   // `steps_mm_per_h` has the start of each step of uniform rain, in seconds, and its intensity.
   void select_rain(std::span<const CurvePoint> steps_mm_per_h);
@@ -53,6 +55,7 @@ class StormRunner {
   std::vector<double> measure_floods_m3(double end_s, std::span<const StoringSite> storing_sites,
                                         ReleaseTimes release, std::span<double> link_volumes_m3 = {});
   size_t get_thread_count() const { return thread_count_; }
+  const std::vector<int64_t>& get_rule_clocks_ms() const { return rule_clocks_ms_; }
   int64_t compute_inflow_ml() const { return solver_->compute_ledger().inflow_ml; }
 
   StormCheckpoint save_checkpoint() { return solver_->save_state(); }
@@ -63,6 +66,7 @@ class StormRunner {
  private:
   const City& city_;
   size_t thread_count_;
+  std::vector<int64_t> rule_clocks_ms_;
   std::unique_ptr<native::DecomposedSolver> solver_;
   StormCheckpoint initial_state_;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <set>
+#include <utility>
 
 namespace stormmesh::native {
 namespace {
@@ -44,10 +45,11 @@ bool compare(double left, RuleRelation relation, double right, double tolerance)
 }  // namespace
 
 ControlRules::ControlRules(const RuleVariables& variables, Settings& settings, int64_t step_ms,
-                           bool freezes_clock, int64_t start_ms)
+                           bool freezes_clock, std::vector<int64_t> clocks_ms, int64_t start_ms)
     : variables_(variables),
       settings_(settings),
       period_ms_(step_ms * std::max(std::llround(variables.model.options.rule_step_s * 1000 / step_ms), 1LL)),
+      clocks_ms_(std::move(clocks_ms)),
       start_ms_(start_ms),
       decisions_(variables.model.links.size()) {
   // Not at 0, so that `SIMULATION TIME > 0`, the idiom for "always", is true.
@@ -70,6 +72,17 @@ void ControlRules::apply(int64_t time_ms) {
   if (ruled_links_.empty() || (start_ms_ + time_ms) % period_ms_ != 0) {
     return;
   }
+  if (clocks_ms_.empty()) {
+    apply_rules(time_ms);
+    return;
+  }
+  for (size_t index = time_ms < period_ms_ ? 0 : clocks_ms_.size() - 1; index < clocks_ms_.size(); ++index) {
+    variables_.fixed_clock_ms = clocks_ms_[index];
+    apply_rules(time_ms);
+  }
+}
+
+void ControlRules::apply_rules(int64_t time_ms) {
   size_t first_action = 0;
   for (const ControlRule& rule : variables_.model.rules) {
     const bool is_met = are_conditions_met(rule, time_ms);

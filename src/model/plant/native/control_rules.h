@@ -12,9 +12,9 @@ namespace stormmesh::native {
 // The model's [CONTROLS].
 class ControlRules {
  public:
-  // The rule steps count from `start_ms` before time 0.
+  // The rule steps count from `start_ms` before time 0. `clocks_ms` is NativeOptions::rule_clocks_ms.
   ControlRules(const RuleVariables& variables, Settings& settings, int64_t step_ms, bool freezes_clock,
-               int64_t start_ms);
+               std::vector<int64_t> clocks_ms, int64_t start_ms);
 
   // At each of the model's rule steps, sends every link that a rule acts on toward the winning setting.
   void apply(int64_t time_ms);
@@ -43,6 +43,7 @@ class ControlRules {
     float setting;
   };
 
+  void apply_rules(int64_t time_ms);
   bool are_conditions_met(const ControlRule& rule, int64_t time_ms);
   bool is_condition_met(const RuleCondition& condition, int64_t time_ms);
   float compute_setting(const RuleAction& action, size_t action_index, int64_t time_ms);
@@ -51,6 +52,7 @@ class ControlRules {
   RuleVariables variables_;
   Settings& settings_;
   int64_t period_ms_;
+  std::vector<int64_t> clocks_ms_;
   int64_t start_ms_;
   Measurement measurement_;
   std::vector<uint32_t> ruled_links_;

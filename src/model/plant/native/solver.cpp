@@ -41,7 +41,7 @@ Solver::Solver(const City& city, const NativeOptions& options, Sections sections
       losses_(city.model, sections_, layout_, stores_),
       discharges_(city.model, layout_, stores_),
       rules_({city.model, sections_, layout_, stores_, transfers_, settings_, lateral_inflows_}, settings_,
-             storm_step_ms_, options.freezes_rule_clock,
+             storm_step_ms_, options.freezes_rule_clock, options.rule_clocks_ms,
              city.inherited_state ? city.inherited_state->start_ms : 0),
       dry_weather_(city, layout_) {}
 

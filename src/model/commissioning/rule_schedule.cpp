@@ -1,0 +1,82 @@
+#include "model/commissioning/rule_schedule.h"
+
+#include <algorithm>
+#include <cmath>
+#include <functional>
+#include <numeric>
+#include <set>
+
+#include "model/plant/native/calendar.h"
+
+namespace stormmesh {
+namespace {
+
+constexpr double kDayS = 86'400;
+// A state that lasts longer from the model's start is its usual operation, such as a seasonal setting.
+constexpr double kHorizonS = 7 * kDayS;
+// Each state costs one trial run.
+constexpr size_t kMaxStateCount = 4;
+// The clock of a state is this soon after its event, since only the first day's clock times are events.
+constexpr int64_t kMaxOffsetMs = 600'000;
+
+// 0, the times at which a condition or a scheduled setting can change, and kHorizonS.
+std::vector<int64_t> list_event_times_ms(const Model& model) {
+  std::set<int64_t> times_ms;
+  const auto add_time = [&](double time_s) {
+    times_ms.insert(std::llround(1000 * std::clamp(time_s, 0.0, kHorizonS)));
+  };
+  add_time(0);
+  add_time(kHorizonS);
+  const native::CalendarTime start = native::get_calendar_time(model, 0);
+  for (const ControlRule& rule : model.rules) {
+    for (const RuleCondition& condition : rule.conditions) {
+      if (condition.right) {
+        continue;
+      }
+      if (condition.left.attribute == RuleAttribute::kElapsedTime) {
+        add_time(condition.value);
+      } else if (condition.left.attribute == RuleAttribute::kClockTime) {
+        add_time(std::fmod(condition.value - start.second_of_day + kDayS, kDayS));
+        add_time(std::fmod(kDayS - start.second_of_day, kDayS));
+      } else if (condition.left.attribute == RuleAttribute::kDate) {
+        const double day_s =
+            (condition.value - static_cast<double>(start.day_number)) * kDayS - start.second_of_day;
+        add_time(day_s);
+        add_time(day_s + kDayS);
+      }
+    }
+    for (const auto* actions : {&rule.then_actions, &rule.else_actions}) {
+      for (const RuleAction& action : *actions) {
+        if (action.kind == RuleActionKind::kTimeSeries) {
+          std::ranges::for_each(model.series[action.table].points, add_time, &CurvePoint::x);
+        }
+      }
+    }
+  }
+  return {times_ms.begin(), times_ms.end()};
+}
+
+}  // namespace
+
+std::vector<std::vector<int64_t>> list_schedule_states(const Model& model) {
+  const std::vector<int64_t> times_ms = list_event_times_ms(model);
+  // A state lasts from the event with its index until the next. State 0 is that of the model's start.
+  std::vector<size_t> indices(times_ms.size() - 2);
+  std::iota(indices.begin(), indices.end(), 1);
+  std::ranges::stable_sort(indices, std::greater(),
+                           [&](size_t index) { return times_ms[index + 1] - times_ms[index]; });
+  indices.resize(std::min(indices.size(), kMaxStateCount));
+  std::ranges::sort(indices);
+
+  std::vector<std::vector<int64_t>> states;
+  for (const size_t last_index : indices) {
+    std::vector<int64_t>& clocks_ms = states.emplace_back();
+    for (size_t index = 0; index <= last_index; ++index) {
+      const int64_t offset_ms = std::min((times_ms[index + 1] - times_ms[index]) / 2, kMaxOffsetMs);
+      clocks_ms.insert(clocks_ms.end(), {times_ms[index], times_ms[index] + offset_ms});
+    }
+  }
+  return states;
+}
+
+}  // namespace stormmesh
