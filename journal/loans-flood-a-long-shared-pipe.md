@@ -1,26 +1,21 @@
-# Loans still flood a long shared pipe (VC6)
+# Shares flooded a long shared pipe (VC6)
 
-**Status.** Open.
+**Found by** a tester of the fix in [shared-pipes](shared-pipes.md), as the rest of CL10.
 
-**Found by** a tester of the fix in [shared-pipes](shared-pipes.md). It is no regression: the fix of CL10 is incomplete.
-
-**Promises.** BR11, HRM1.
-
-**How it shows.** With `design_storm_mm_per_h = 0`, two tanks drain through a manhole without a site, which has 4 ha in 6 mm/h, and 2,000 m of 0.6 m pipe. The manhole floods 39 m3 (`passive` 0, c8044460 408), and the audit says `held`.
-With 1,500 m and 5 ha it floods 10 to 17 m3 in three seeds, and nothing with a relay on the pipe. It was not seen at the defaults.
+**How it showed.** With `design_storm_mm_per_h = 0`, two tanks drain through a manhole without a site, which has 4 ha in 6 mm/h, and 2,000 m of 0.6 m pipe. The manhole flooded 39 m3 (`passive` 0), and 164 m3 with 6 ha. The audit said `held`.
 
 **Wrong guess.** From the source alone, we blamed the estimate of the runoff: a raise passes for a fall of the runoff until its water arrives. A trace shows an estimate of 100 L/s or more, above the true 67.
 
-**Cause.** The pipe's capacity is 187 L/s, and the tanks' shares add up to 182. A pipe never takes the shares away, so the estimate can cut only 5 L/s. `shares.cpp` weighs a tank as a catchment that would fill it in a storm,
-which is meant for tanks without one. Two tanks of 2,100 m3 then outweigh the manhole's 4 ha. So the shares flood this street, with or without a loan.
+**Cause.** The pipe's capacity is 187 L/s, and the tanks' shares added up to 182. A pipe never takes the shares away. `shares.cpp` weighs a tank as a catchment that would fill it in a storm,
+which is meant for tanks without one. Two tanks of 2,100 m3 then outweighed the manhole's 4 ha.
 
-| pipe, m; diameter, m; area at the manhole, ha | 400; 0.5; 4 | 1,000; 0.6; 4 | 1,500; 0.6; 5 | 2,000; 0.6; 2 | 2,000; 0.6; 4 | 2,000; 0.6; 6 | 3,000; 0.8; 8 | 5,000; 0.8; 5 |
-| --- | --: | --: | --: | --: | --: | --: | --: | --: |
-| flooding, m3; `passive` has none | 0 | 0 | 16 | 0 | 39 | 168 | 0 | 0 |
+**Fix.** Each pipe between a site and the next owner keeps for uncontrolled runoff its part by true catchments. A tank's volume weighs only against other granted branches, unless a side link fills it.
+This is a cap, so it changes a share only where such a pipe is the bottleneck.
 
-The length matters only through the capacity: the longest pipes flood nothing.
+**Not built.** Letting a pipe cut below the shares: the estimate counts all of a site's runoff against each pipe, so any rain would shut the branches. Weighing by catchments at every bottleneck would change the shares of most cities.
 
-**Left to try.** Reserve for uncontrolled runoff its part by true catchments, and let a tank's volume weigh only against other granted branches. That changes the shares of most cities, so it needs the saving and the flooding measured again.
-Letting a pipe cut below the shares is worse on paper: the estimate counts all of a site's runoff against each pipe, so any rain would shut the branches.
+**Limit.** Shares still fill the pipe together with the rain that would just fill it from all catchments. Heavier rain on the manhole alone, while the tanks drain, can flood it.
 
-**Script.** `tests/known_bugs/scripts/loan_floods_long_shared_pipe.py`
+**Cost.** None beyond the scatter; [the figures](open-gate-before-a-storm.md#cost) include it.
+
+**Test.** `test_the_shares_of_large_tanks_leave_a_pipe_capacity_for_its_runoff` was seen to fail in all three cases without the fix. The tester's script passes, and is deleted.

@@ -72,3 +72,22 @@ def test_a_pump_whose_discharge_can_return_to_its_well_is_audited(tmp_path: Path
     sewer.add_conduit("Drain", "Chamber", "Well", 10, 0.05)
     sewer.add_site("Well", 4, "Pump")
     assert Run(sewer.write_scenario(tmp_path, [(0, {"*": 6})], 1)).violations == []
+
+
+@pytest.mark.parametrize("length_m, catchment_ha", [(1500, 5), (2000, 4), (2000, 6)])
+def test_the_shares_of_large_tanks_leave_a_pipe_capacity_for_its_runoff(tmp_path: Path, length_m: int,
+                                                                        catchment_ha: int) -> None:
+    sewer = Sewer(treatment_m3s=0.8)
+    sewer.add_catchment("Inlet", 55)
+    nodes = ["J", "M1", "M2", "M3", "Inlet"]
+    for index, node in enumerate(nodes[:-1]):
+        sewer.add_junction(node, 13 - 0.175 * index, 2 + 0.175 * index)
+        sewer.add_conduit(f"Pipe{index}", node, nodes[index + 1], length_m / 4, 0.6,
+                          outlet_offset_m=2.3 if node == "M3" else 0)
+    sewer.add_catchment("J", catchment_ha, gauge="RG2")
+    for index in range(2):
+        sewer.add_gated_tank(f"T{index}", "J", 600, 3, invert_m=15, gate_m=0.5, has_gauge=index == 0)
+    rain = [(0, {}), (30, {"*": 6}), (270, {"RG2": 6}), (500, {})]
+    run = Run(sewer.write_scenario(tmp_path, rain, 10, ALL_STORAGE))
+    assert max(run.list_depths_m("T0")) > 0.5, "T0 must store water"
+    assert (run.flood_m3, run.violations) == (0, [])

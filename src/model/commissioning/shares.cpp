@@ -30,15 +30,35 @@ struct Load {
   double surge_m3s = 0;  // What a small reach cannot buffer. It gets only capacity that nothing else uses.
 };
 
+// The wet-weather flow through a node, split by whether it has passed a site that takes grants.
+struct RunoffSplit {
+  double uncontrolled_m3s = 0;
+  double catchment_m3s = 0;      // Of those sites: what their catchments bring,
+  double weighted_m3s = 0;       // and their Load::wet_m3s.
+  bool has_side_inflow = false;  // A link off the route fills the node's reach, as at an off-line tank.
+};
+
 class ShareDivider {
  public:
   ShareDivider(const City& city, const DrainageTree& tree, const Capacities& capacities,
                std::span<const DesignLoad> loads, std::span<SiteConfig> sites)
-      : city_(city), tree_(tree), capacities_(capacities), sites_(sites), loads_(loads.size()) {
+      : city_(city),
+        tree_(tree),
+        capacities_(capacities),
+        sites_(sites),
+        loads_(loads.size()),
+        splits_(loads.size()),
+        has_live_branch_(loads.size()) {
+    for (uint32_t index = 0; const Link& link : city.model.links) {
+      splits_[link.to_node].has_side_inflow |=
+          tree.get_outlet_link(link.from_node) != index && tree.get_outlet_link(link.to_node) != index;
+      ++index;
+    }
     for (const uint32_t node : tree.get_root_first_order() | std::views::reverse) {
       Load& load = loads_[node];
       load.dry_m3s += loads[node].dry_m3s;
       load.wet_m3s += loads[node].dry_m3s + loads[node].runoff_m3s;
+      splits_[node].uncontrolled_m3s += loads[node].dry_m3s + loads[node].runoff_m3s;
       if (city.site_by_node[node] != kNoSiteIndex) {
         sites[city.site_by_node[node]].reach.dry_flow_m3s = load.dry_m3s;
       }
@@ -47,13 +67,16 @@ class ShareDivider {
         loads_[next] = {loads_[next].dry_m3s + passed.dry_m3s, loads_[next].min_run_m3s + passed.min_run_m3s,
                         loads_[next].pulse_m3s + passed.pulse_m3s, loads_[next].wet_m3s + passed.wet_m3s,
                         loads_[next].surge_m3s + passed.surge_m3s};
+        pass_runoff(node, passed, splits_[next]);
+        const SiteConfig* site = find_granted_site(node);
+        has_live_branch_[next] = has_live_branch_[next] || has_live_branch_[node] ||
+                                 (site != nullptr && site->mode == SiteMode::kMesh);
       }
     }
   }
 
   // By node: the flows under the local rule, or the shares if given those as `local_flows_m3s`. A reach
-  // buffers the
-  // pulses and surges that enter it, so they need to fit only its outlet.
+  // buffers the pulses and surges that enter it, so they need to fit only its outlet.
   std::vector<double> divide_capacities(std::span<const double> local_flows_m3s = {}) const {
     const bool covers_pulses = !local_flows_m3s.empty();
     std::vector<double> shares_m3s(loads_.size());
@@ -67,7 +90,7 @@ class ShareDivider {
       const Load& whole = loads_[next];
       const double pulse_m3s = covers_pulses ? whole.pulse_m3s : 0;
       double rest_m3s = shares_m3s[next];
-      if (covers_pulses && find_granted_site(next) != nullptr) {
+      if (covers_pulses && is_buffering(next)) {
         // P4: the shares are an offer too, and the capacity of a route may stand for parallel ones.
         rest_m3s = std::min<double>({local_flows_m3s[next] + whole.min_run_m3s + pulse_m3s + whole.surge_m3s,
                                      capacities_.get_capacity_m3s(next),
@@ -82,9 +105,10 @@ class ShareDivider {
       share_m3s += take_flow(part.min_run_m3s, whole.min_run_m3s, covers_pulses ? whole.min_run_m3s : 0);
       const double wet_m3s = covers_pulses ? std::max(0.0, local_flows_m3s[next] - whole.dry_m3s) : rest_m3s;
       const double headroom_m3s = covers_pulses ? kHeadroomFraction * wet_m3s : 0;
-      share_m3s += take_flow(part.wet_m3s, whole.wet_m3s, headroom_m3s);
+      double wet_share_m3s = take_flow(part.wet_m3s, whole.wet_m3s, headroom_m3s);
       share_m3s += take_flow(part.pulse_m3s, whole.pulse_m3s, pulse_m3s);
-      share_m3s += take_flow(part.wet_m3s, whole.wet_m3s, wet_m3s - headroom_m3s);
+      wet_share_m3s += take_flow(part.wet_m3s, whole.wet_m3s, wet_m3s - headroom_m3s);
+      share_m3s += std::min(wet_share_m3s, compute_max_wet_share_m3s(node, part));
       share_m3s += take_flow(part.surge_m3s, whole.surge_m3s, whole.surge_m3s);
       shares_m3s[node] = std::min(shares_m3s[node], share_m3s);
     }
@@ -95,6 +119,47 @@ class ShareDivider {
   const SiteConfig* find_granted_site(uint32_t node) const {
     const SiteIndex site = city_.site_by_node[node];
     return site != kNoSite && sites_[site].takes_grants() ? &sites_[site] : nullptr;
+  }
+
+  // A site in mode `shadow` holds nothing back, so what a live branch sends must also fit the sewer below it.
+  bool is_buffering(uint32_t node) const {
+    const SiteConfig* site = find_granted_site(node);
+    return site != nullptr && !(site->mode == SiteMode::kShadow && has_live_branch_[node]);
+  }
+
+  void pass_runoff(uint32_t node, const Load& passed, RunoffSplit& next) const {
+    const RunoffSplit& split = splits_[node];
+    if (find_granted_site(node) == nullptr) {
+      next.uncontrolled_m3s += split.uncontrolled_m3s;
+      next.catchment_m3s += split.catchment_m3s;
+      next.weighted_m3s += split.weighted_m3s;
+      next.has_side_inflow |= split.has_side_inflow;
+      return;
+    }
+    const double catchment_m3s = split.uncontrolled_m3s + split.catchment_m3s;
+    const bool is_off_line = split.has_side_inflow || catchment_m3s <= passed.dry_m3s;
+    next.catchment_m3s += is_off_line ? passed.wet_m3s : catchment_m3s;
+    next.weighted_m3s += passed.wet_m3s;
+  }
+
+  // Up to the next owner nothing buffers or spills, so each pipe keeps for uncontrolled runoff its part by
+  // catchments. The volume of a tank weighs only against the other sites that take grants.
+  double compute_max_wet_share_m3s(uint32_t node, const Load& part) const {
+    double max_m3s = INFINITY;
+    if (find_granted_site(node) == nullptr || part.wet_m3s == 0) {
+      return max_m3s;
+    }
+    for (uint32_t pipe = tree_.get_next_node(node); tree_.get_next_node(pipe) != kNoIndex;
+         pipe = tree_.get_next_node(pipe)) {
+      if (const SiteIndex site = city_.site_by_node[pipe]; site != kNoSite && sites_[site].is_owner) {
+        break;
+      }
+      const RunoffSplit& split = splits_[pipe];
+      const double granted_m3s = std::max(0.0, capacities_.get_capacity_m3s(pipe) - loads_[pipe].dry_m3s) *
+                                 split.catchment_m3s / (split.catchment_m3s + split.uncontrolled_m3s);
+      max_m3s = std::min(max_m3s, granted_m3s * part.wet_m3s / split.weighted_m3s);
+    }
+    return max_m3s;
   }
 
   Load get_passed_load(uint32_t node) const {
@@ -122,6 +187,8 @@ class ShareDivider {
   const Capacities& capacities_;
   std::span<const SiteConfig> sites_;
   std::vector<Load> loads_;  // What enters each node.
+  std::vector<RunoffSplit> splits_;
+  std::vector<bool> has_live_branch_;  // By node: a site upstream takes grants in mode `mesh`.
 };
 
 // At a mean of its full capacity, a bottleneck without control would stay at its crest and spill each run of
