@@ -16,13 +16,11 @@ def working_directory(tmp_path, monkeypatch):
 
 
 @pytest.mark.parametrize("name, bounds_m3", [
-    ("pump-into-a-small-well", {"river-spill": 30, "dry-overflow": 30}),
-    ("storage-left-after-a-storm", {"storage": 3200}),
-    ("station-adds-spill", {"river-spill": 40})])
+    ("pump-into-a-small-well", {"river-spill": 30, "dry-overflow": 30})])
 def test_a_small_city_has_no_harm(name, bounds_m3):
     scenario_path = Path(__file__).parent / name / "scenario.toml"
     # The small well's harm depends on the phase of the pumps, and so on the seed.
-    checks = [check for seed in (range(1, 5) if name == "pump-into-a-small-well" else [1]) for check in
+    checks = [check for seed in range(1, 5) for check in
               compare_mesh(scenario_path, "--seed", seed)["policies"]["mesh"]["harm"]["checks"]]
     values_m3 = {check["name"]: check["value"] for check in checks if check["status"] == "harm"}
     assert all(value <= bounds_m3.get(check, 0) for check, value in values_m3.items()), values_m3

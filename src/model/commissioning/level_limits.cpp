@@ -160,6 +160,15 @@ double compute_free_surface_limit_m(const City& city, const Site& site) {
   return depth_m;
 }
 
+bool fills_pumped_tank(const City& city, const DrainageTree& tree, uint32_t node, uint32_t link_index) {
+  const Model& model = city.model;
+  const Link& link = model.links[link_index];
+  const uint32_t tank_outlet = tree.get_outlet_link(link.to_node);
+  return link.kind == LinkKind::kWeir && link_index != tree.get_outlet_link(node) &&
+         !tree.is_diversion(node, link_index) && model.nodes[link.to_node].kind == NodeKind::kStorage &&
+         tank_outlet != kNoIndex && model.links[tank_outlet].kind == LinkKind::kPump;
+}
+
 double compute_recirculation_limit_m(const City& city, const DrainageTree& tree, const Site& site) {
   const Model& model = city.model;
   double crest_m = INFINITY;
@@ -170,9 +179,10 @@ double compute_recirculation_limit_m(const City& city, const DrainageTree& tree,
     for (; node != site.node && tree.get_next_node(node) != kNoIndex; node = tree.get_next_node(node)) {
       is_pumped |= model.links[tree.get_outlet_link(node)].kind == LinkKind::kPump;
     }
-    if (node == site.node && is_pumped && !site.actuators.empty() &&
-        city.driver_by_link[index] == kNoSiteIndex) {
-      crest_m = std::min(crest_m, get_link_elevation_m(model, link, node) - model.nodes[node].invert_m);
+    if (((node == site.node && is_pumped) || fills_pumped_tank(city, tree, site.node, index)) &&
+        !site.actuators.empty() && city.driver_by_link[index] == kNoSiteIndex) {
+      crest_m =
+          std::min(crest_m, get_link_elevation_m(model, link, site.node) - model.nodes[site.node].invert_m);
     }
   }
   return std::max(crest_m,

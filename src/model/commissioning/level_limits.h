@@ -26,8 +26,11 @@ std::vector<LevelLimit> compute_level_limits(const City& city, const DrainageTre
 // site.
 double compute_free_surface_limit_m(const City& city, const Site& site);
 
-// Water that a gate holds above a weir into an off-line tank fills that tank, whose pump then only
-// recirculates it. Returns the lowest such crest at `site`, or infinity.
+// Whether `link_index` is a side weir of `node` into an off-line tank that a pump empties.
+bool fills_pumped_tank(const City& city, const DrainageTree& tree, uint32_t node, uint32_t link_index);
+
+// Water that a gate holds above a weir into an off-line tank fills that tank unseen, and the tank's pump
+// may only recirculate it. Returns the lowest such crest at `site`, or infinity.
 double compute_recirculation_limit_m(const City& city, const DrainageTree& tree, const Site& site);
 
 // A pump that starts upstream lifts a sealed chamber for a whole decision period before the gate can answer.
