@@ -40,6 +40,8 @@ The dry range can be 80% of a reach, so a site that holds water within it needs 
 If every site with a flood flow and no rain map waits its 4 minutes, they add 250, and the saving in a moderate storm goes from 78.1% to 79.8%, which is within the scatter.
 That wait is shipped only for sites that rain can revoke, whose gauges have failed. For the others it moves every pinned test of unrestricted storage, which there was no time to trace.
 Under the final law the two figures are 971 and 993, so the first difference was scatter; the wait would still gain.
+A second attempt (CT14) failed: such sites then take over 6 minutes after the rain begins, and `Rest.RainWakesEverySiteWithinFourMinutes...` allows 4. The evaluation suites passed with it.
+`KnownBugAfterARestASiteWithoutAGaugeWaitsForItsRunoff` is the expected failure. An estimate that also runs at rest would need no wait.
 
 **Before and after**, with `benchmarks/permits.py` on new cities, against ba184792:
 

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <string>
@@ -33,9 +32,12 @@ INSTANTIATE_TEST_SUITE_P(ControlLaw, EquipmentTest,
                                          Equipment{"GateAndPump", {make_gate(), make_pump(0.3F)}, 12, 0.2F}),
                          testing::PrintToStringParamName());
 
+// P4 lets a weir pass its whole share only where its gauge reads as low as it may.
 TEST_P(EquipmentTest, P4TheLocalRuleReleasesTheShare) {
-  tank.depth_m = 1.5F;
-  const TestTank::Totals totals = tank.run(3 * kHourS, 0.9F * kShareM3s);
+  const bool is_weir = GetParam().actuators[0].rating.kind == RatingKind::kWeir;
+  TestTank local_tank(GetParam().actuators, {.offset_m = is_weir ? -kMaxGaugeErrorM : 0});
+  local_tank.depth_m = 1.5F;
+  const TestTank::Totals totals = local_tank.run(3 * kHourS, 0.9F * kShareM3s);
   EXPECT_GT(totals.mean_outflow_m3s, 0.85 * kShareM3s);
   EXPECT_LT(totals.mean_outflow_m3s, 1.1 * kShareM3s);
   EXPECT_EQ(totals.safety_fraction, 0);
@@ -114,12 +116,27 @@ TEST(GateControl, ReleasesTheDemandOfItsBranchesBeforeThatWaterArrives) {
   EXPECT_GT(tank.run(180, 0).mean_outflow_m3s, 0.1);
 }
 
-TEST(ExpectedFailure, P4HoldsAtAWeirWhoseGaugeReadsLow) {
+// Both gauges give the same readings, so the weir that passes the most that P4 allows under the low one
+// passes a third less under the true one.
+TEST(GateControl, P4HoldsAtAWeirWhoseGaugeReadsLow) {
+  TestTank true_tank({make_gate(RatingKind::kWeir)});
+  true_tank.depth_m = 1.5F;
+  EXPECT_GT(true_tank.run(kHourS, kShareM3s / 2).mean_outflow_m3s, 0.6 * kShareM3s);
   TestTank tank({make_gate(RatingKind::kWeir)}, {.offset_m = -kMaxGaugeErrorM});
   tank.depth_m = 2.5F;
-  const double outflow_m3s = tank.run(kHourS, kShareM3s).mean_outflow_m3s;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(outflow_m3s, (1 + kMeteringFraction) * kShareM3s + 0.005F),
-                          "outflow_m3s");
+  EXPECT_LT(tank.run(kHourS, kShareM3s).mean_outflow_m3s, (1 + kMeteringFraction) * kShareM3s + 0.005F);
+}
+
+TEST(GateControl, AWeirDrainsItsPoolAtAGoalThatAnErrorOfItsGaugeCouldHide) {
+  ActuatorConfig weir = make_gate(RatingKind::kWeir);
+  for (float& flow_m3s : weir.rating.table.values) {
+    flow_m3s *= 3;
+  }
+  TestTank tank({weir});
+  tank.depth_m = 1;
+  tank.set_downstream_state(0.5F, 0);
+  tank.run(2 * kHourS, 0.005F);
+  EXPECT_LT(tank.depth_m, 0.15);
 }
 
 TEST(GateControl, P4HoldsAtADrownedGateWhoseGaugesErrInOppositeDirections) {

@@ -145,6 +145,13 @@ TEST_F(RainPermitTest, AfterARestItWaitsForTheInletAndThenForAMap) {
   }
 }
 
+TEST_F(RainPermitTest, KnownBugAfterARestASiteWithoutAGaugeWaitsForItsRunoff) {
+  config.rain = {};
+  view = {};
+  permit.rest(time_ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_state_after(120), PermitState::kResting), "kResting");
+}
+
 TEST_F(RainPermitTest, IsRevokedAtOnceAndForLongerByHeavierRain) {
   set_levels(config.rain.revoking_level - 1);
   EXPECT_EQ(get_state_after(600), PermitState::kHeld);

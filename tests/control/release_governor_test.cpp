@@ -1,5 +1,6 @@
 #include "core/controller/control/release_governor.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "control/test_tank.h"
@@ -155,9 +156,60 @@ TEST_F(GateGroupTest, P4EachGateIsMeteredAtItsOwnPosition) {
   EXPECT_FLOAT_EQ(make_group(2, 0b11).get_present_flow_m3s(), gates[1].rating.compute_flow_m3s(0.5F, 2, 0));
 }
 
-TEST_F(GateGroupTest, P4AnOpenGateUnderAWaiverScalesTheDryWeatherFlowToItsDepth) {
-  readings[0] = {.position = 1, .target = 1};
-  EXPECT_FLOAT_EQ(make_group(0.05F, 1).get_present_flow_m3s(), 0.02F * std::pow(0.5F, 1.5F));
+// With no storm declared. `depth_m` and `head_m` are as read, and the true flow is that at the worst errors.
+void expect_no_hidden_flow(RatingKind kind, float depth_m, float head_m, float holding_m3s) {
+  const std::array gates{make_gate(kind)};
+  const Rating& rating = gates[0].rating;
+  const SiteConfig config = make_tank_config(gates);
+  const ReachConstants reach(config);
+  const float downstream_m = depth_m - head_m - rating.downstream_invert_m;
+  const std::array readings{ActuatorReading{.downstream_depth_m = downstream_m, .position = 1, .target = 1}};
+  const Sample sample{.depth_m = depth_m, .actuators = readings};
+  const ReachState state{.depth_m = depth_m,
+                         .outflow_m3s = rating.compute_flow_m3s(1, depth_m, downstream_m)};
+  const ReleasePlan plan{.hold = &reach.full, .allocation_m3s = holding_m3s, .holding_m3s = holding_m3s};
+  const DriveInput input{reach, sample, state, plan, 10, false};
+  EXPECT_GE(ReleaseGovernor::add_tolerance(GateGroup(input, 1).get_present_flow_m3s()),
+            rating.compute_flow_m3s(1, depth_m + kMaxGaugeErrorM, downstream_m - kMaxGaugeErrorM))
+      << "depth_m " << depth_m << ", head_m " << head_m;
+}
+
+TEST(GateGroup, P4NoErrorOfTheGaugesHidesTheFlowOfAnOpenGate) {
+  for (const RatingKind kind : {RatingKind::kSideOrifice, RatingKind::kWeir}) {
+    for (const float head_m : {-0.05F, 0.0F, 0.05F, 0.1F, 0.5F}) {
+      expect_no_hidden_flow(kind, 0.03F, head_m, kShareM3s / 10);
+      expect_no_hidden_flow(kind, 0.08F, head_m, kShareM3s / 10);
+    }
+    for (const float depth_m : {0.12F, 0.2F, 0.29F, 0.5F, 1.2F, 2.5F}) {
+      for (const float head_m : {-0.05F, 0.0F, 2.0F}) {
+        expect_no_hidden_flow(kind, depth_m, head_m, kShareM3s);
+      }
+    }
+  }
+}
+
+TEST(GateGroup, KnownBugOppositeErrorsHideNoFlowOfAnOpenDrownedGate) {
+  EXPECT_NONFATAL_FAILURE(expect_no_hidden_flow(RatingKind::kSideOrifice, 1.2F, 0.1F, kShareM3s), "head_m");
+}
+
+// With the whole share and no storm declared, such a reading is taken as it is.
+TEST(GateGroup, KnownBugAGaugeThatReadsTheDryWeatherDepthHidesNoFlow) {
+  const std::array gates{make_gate()};
+  const auto compute_true_flow_m3s = [&](double depth_m) {
+    return gates[0].rating.compute_flow_m3s(1, depth_m, 0);
+  };
+  SiteConfig config = make_tank_config(gates);
+  config.reach.outflows_m3s = tabulate_function(0, 0.8, compute_true_flow_m3s);
+  const ReachConstants reach(config);
+  const float depth_m = config.reach.dry_depth_m;
+  const std::array readings{ActuatorReading{.position = 1, .target = 1}};
+  const Sample sample{.depth_m = depth_m, .actuators = readings};
+  const ReachState state{.depth_m = depth_m, .outflow_m3s = compute_true_flow_m3s(depth_m)};
+  const ReleasePlan plan{.hold = &reach.full, .allocation_m3s = kShareM3s, .holding_m3s = kShareM3s};
+  const DriveInput input{reach, sample, state, plan, 10, false};
+  const float metered_m3s = ReleaseGovernor::add_tolerance(GateGroup(input, 1).get_present_flow_m3s());
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(metered_m3s, compute_true_flow_m3s(depth_m + kMaxGaugeErrorM)),
+                          "metered_m3s");
 }
 
 }  // namespace

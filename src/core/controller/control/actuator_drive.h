@@ -25,6 +25,7 @@ struct DriveResult {
   float flow_m3s = 0;              // Once the new settings are reached.
   float mean_flow_m3s = 0;         // The same, with pumps averaged over their cycles.
   float min_allocation_m3s = 0;    // The equipment cannot release under a smaller allocation.
+  float drain_demand_m3s = 0;      // The allocation that a weir needs to pass its goal.
   bool is_holding = false;         // The actuators pass less than they would by themselves.
   bool is_blocking_river = false;  // Those to the river do, above the dry range.
   bool is_safety = false;          // The flood level keeps the release above the allocation.

@@ -27,7 +27,10 @@ class GateGroup {
         lowest_index_(find_lowest_outlet_index()),
         rating_(input.reach.config.actuators[lowest_index_].rating),
         tailwater_m_(compute_tailwater_m(lowest_index_)),
-        resolution_m_(std::max(kResolutionNoiseFactor * input.reach.config.sensor_noise_m, kMinResolutionM)) {
+        resolution_m_(std::max(kResolutionNoiseFactor * input.reach.config.sensor_noise_m, kMinResolutionM)),
+        has_waiver_(input.plan.holding_m3s < convert_to_m3s(input.reach.config.share_mlps)),
+        counts_errors_(has_waiver_ || input.plan.is_storm ||
+                       input.state.depth_m > input.reach.config.reach.dry_depth_m) {
     present_m3s_ = is_resting() ? estimate_open_flow_m3s()
                                 : sum_flows_m3s(input.state.depth_m,
                                                 [](const ActuatorReading& gate) { return gate.position; });
@@ -62,6 +65,15 @@ class GateGroup {
                                     : 0;
   }
 
+  // The part of the present flow that a throttled weir passes only if its gauge reads low.
+  float compute_overstated_flow_m3s() const {
+    if (fastest_.position == 1 || rating_.kind != RatingKind::kWeir) {
+      return 0;
+    }
+    return std::max(0.0F,
+                    present_m3s_ - compute_outflow_m3s(input_.reach, input_.sample, input_.state, gates_));
+  }
+
   // Near the dry-weather depth, the gauges' errors are many times the head loss of open gates, but the depth
   // shows the flow. That grows with about the square of the depth, so the table is interpolated in square
   // roots.
@@ -71,24 +83,16 @@ class GateGroup {
     if (is_wet && is_backed_up()) {
       return 0;
     }
-    if (is_wet && (input_.plan.is_holding || input_.state.depth_m > config.dry_depth_m + kDryDepthMarginM)) {
+    if (has_waiver_ || (is_wet && (counts_errors_ || input_.plan.is_holding))) {
       return compute_flow_m3s(1);
     }
-    // P4: a site that has waived part of its share must not underestimate it, and a sill's flow grows with
-    // the power 1.5.
-    const bool has_waiver = input_.plan.allocation_m3s < convert_to_m3s(input_.reach.config.share_mlps);
-    // The gauge may read low. To assume so at the dry-weather depth would close gates on dry days.
-    const float depth_m =
-        input_.state.depth_m + (has_waiver || is_wet || input_.plan.is_storm ? kMaxGaugeErrorM : 0);
+    const float depth_m = input_.state.depth_m + (is_wet || counts_errors_ ? kMaxGaugeErrorM : 0);
     const float position = config.outflows_m3s.get_position(depth_m);
     const int index = UniformTable::find_interval(position);
     const float low_root = std::sqrt(config.outflows_m3s.values[index]);
     const float root = low_root + (std::sqrt(config.outflows_m3s.values[index + 1]) - low_root) *
                                       (position - static_cast<float>(index));
-    const float flow_m3s = has_waiver ? std::max(root * std::sqrt(config.outflows_m3s.interpolate(depth_m)),
-                                                 estimate_dry_flow_m3s())
-                                      : root * root;
-    return std::min(std::max({flow_m3s, compute_min_open_flow_m3s(is_wet), compute_through_flow_m3s()}),
+    return std::min(std::max({root * root, compute_min_open_flow_m3s(is_wet), compute_through_flow_m3s()}),
                     compute_flow_m3s(1));
   }
 
@@ -165,10 +169,10 @@ class GateGroup {
     return lowest_index;
   }
 
-  // Each gate has its own tailwater, and loses at least the head that both gauges' errors can hide. Under a
-  // gate that is clear of the water, the flow grows so fast with the depth that one gauge's error counts too.
-  // In a storm so it does at a free outlet. journal/slack-for-gauge-errors.md has the harm of counting it
-  // always.
+  // Each gate has its own tailwater, and loses at least the head that both gauges' errors can hide.
+  // P4: a gate that is clear of the water passes the flow at the worst error of its own gauge, and with
+  // `counts_errors_` so does a weir or a free outlet. journal/open-gate-before-a-storm.md has the harm of
+  // counting more.
   float sum_flows_m3s(float depth_m, const auto& get_setting) const {
     float flow_m3s = 0;
     visit_actuators(gates_, [&](size_t index) {
@@ -182,7 +186,7 @@ class GateGroup {
       const Rating& rating = input_.reach.config.actuators[index].rating;
       const float top_m = rating.crest_m + get_setting(input_.sample.actuators[index]) * rating.height_m;
       const bool counts_error = (rating.kind == RatingKind::kSideOrifice && depth_m < top_m) ||
-                                (input_.plan.is_storm && compute_tailwater_m(index) < top_m);
+                                (counts_errors_ && compute_tailwater_m(index) < top_m);
       // The governor leaves half of the metering tolerance for such errors.
       flow_m3s += std::max(compute_m3s(0),
                            counts_error ? compute_m3s(kMaxGaugeErrorM) / (1 + kMeteringFraction / 2) : 0);
@@ -191,20 +195,12 @@ class GateGroup {
   }
 
   // By the rating, because ReachConfig::outflows_m3s can be lower where backwater raised the level in the
-  // trial run. A shallow flow has the least head that the gauges' errors allow, and one in a storm the most.
+  // trial run. A shallow flow has the least head that the gauges' errors allow.
   float compute_min_open_flow_m3s(bool is_wet) const {
-    const ReachState& state = input_.state;
-    const auto compute_m3s = [&](float error_m, float noise_m) {
-      return sum_rated_flows_m3s(input_.reach, input_.sample, gates_, state.depth_m + error_m,
-                                 noise_m + error_m, [](const ActuatorReading&) { return 1.0F; });
-    };
-    if (!is_wet) {
-      return compute_m3s(-kMaxGaugeErrorM, 0);
-    }
-    return std::max(state.outflow_m3s,
-                    input_.plan.is_storm
-                        ? compute_m3s(kMaxGaugeErrorM, state.outlet_noise_m) / (1 + kMeteringFraction / 2)
-                        : 0);
+    return is_wet ? input_.state.outflow_m3s
+                  : sum_rated_flows_m3s(input_.reach, input_.sample, gates_,
+                                        input_.state.depth_m - kMaxGaugeErrorM, -kMaxGaugeErrorM,
+                                        [](const ActuatorReading&) { return 1.0F; });
   }
 
   // What the branches release in a storm, less what fills the reach. No error of a gauge hides that.
@@ -215,16 +211,6 @@ class GateGroup {
                : 0;
   }
 
-  // The first interval of ReachConfig::outflows_m3s can be several times the dry-weather depth, so this
-  // scales the commissioned dry-weather flow instead.
-  float estimate_dry_flow_m3s() const {
-    const ReachConfig& config = input_.reach.config.reach;
-    const float dry_head_m = config.low_depth_m.value_or(config.dry_depth_m) - rating_.crest_m;
-    const float head_fraction = std::clamp(
-        (input_.state.depth_m - rating_.crest_m) / std::max(dry_head_m, resolution_m_), 0.0F, 1.0F);
-    return config.dry_flow_m3s * head_fraction * std::sqrt(head_fraction);
-  }
-
   const DriveInput& input_;
   ActuatorMask gates_;
   const ActuatorReading& fastest_;
@@ -232,6 +218,10 @@ class GateGroup {
   const Rating& rating_;
   float tailwater_m_;
   float resolution_m_;
+  bool has_waiver_;  // Another branch may hold a part of the site's share.
+  // False only at the dry-weather depth outside a storm, where the worst errors would close gates on dry
+  // days.
+  bool counts_errors_;
   float present_m3s_;
 };
 
