@@ -20,13 +20,11 @@ enum : SiteIndex { kGauge, kGate, kJunction, kInlet, kUpstreamGate };
 // It rains 60 mm/h at the gauge from 10 to 11 h.
 class PermitCheckerTest : public testing::Test {
  protected:
-  std::vector<std::vector<TimeSpan>> operator_spans;
-
   int64_t count_violations(const auto& check) const {
     const test::TestEvidence evidence(runoff);
     const AuditInput input = evidence.make_input(manifest);
     Findings findings;
-    check(PermitChecker(input, operator_spans), findings);
+    check(PermitChecker(input), findings);
     return findings.make_report({}).violation_count;
   }
 
@@ -145,22 +143,16 @@ TEST_F(PermitCheckerTest, ARevocationByRainNeedsRainThatCanExplainIt) {
   EXPECT_TRUE(is_explained(kRevokedByRain, 10.5));
 }
 
-TEST_F(PermitCheckerTest, ARevocationByRunoffNeedsRunoffOrAFaultThatCanCauseASurge) {
+TEST_F(PermitCheckerTest, ARevocationByRunoffNeedsRunoffOrAFaultInItsSubtree) {
   runoff = {{kHourMs, 50, kGate}, {2 * kHourMs, 100, kGate}, {3 * kHourMs, 0, kGate}};
   EXPECT_FALSE(is_explained(kRevokedByRunoff, 1.5));
   EXPECT_TRUE(is_explained(kRevokedByRunoff, 3.2));
   EXPECT_FALSE(is_explained(kRevokedByRunoff, 5));
-  set_fault(kFalseReadings, kInlet, 4);
-  EXPECT_TRUE(is_explained(kRevokedByRunoff, 5));
-  set_fault(kGaugeFailure, kGauge, 4);
-  EXPECT_FALSE(is_explained(kRevokedByRunoff, 5));
-}
-
-TEST_F(PermitCheckerTest, OnlyTheStartAndTheEndOfAnOrderCanCauseASurge) {
-  operator_spans = {{{kHourMs, 4 * kHourMs}}};
-  EXPECT_TRUE(is_explained(kRevokedByRunoff, 1.2));
-  EXPECT_FALSE(is_explained(kRevokedByRunoff, 3));
-  EXPECT_TRUE(is_explained(kRevokedByRunoff, 4.2));
+  for (const SiteIndex site : {kGauge, kGate, kJunction, kInlet, kUpstreamGate}) {
+    set_fault(kFalseReadings, site, 4);
+    EXPECT_EQ(is_explained(kRevokedByRunoff, 5), site == kGate || site == kUpstreamGate) << site;
+  }
+  set_fault(kGaugeFailure, kGate, 4);
   EXPECT_FALSE(is_explained(kRevokedByRunoff, 5));
 }
 
@@ -192,7 +184,10 @@ TEST_F(PermitCheckerTest, OnlyAnOutageOnThePathFromTheGaugeExcuses) {
     EXPECT_EQ(is_explained(kDry, 10.5), is_on_path) << site;
     EXPECT_EQ(allows_driving(10.5), is_on_path) << site;
     // A gauge may have forgotten its tips in its own outage.
+    runoff = {{10 * kHourMs, 100, kGate}};
     EXPECT_EQ(is_explained(kExpired, 11.1), site == kGauge) << site;
+    runoff.clear();
+    EXPECT_FALSE(is_explained(kExpired, 11.1)) << site;
   }
   set_fault(kFalseReadings, kJunction, 10);
   EXPECT_FALSE(is_explained(kExpired, 10.5));

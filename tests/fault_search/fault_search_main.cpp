@@ -53,7 +53,7 @@ struct SeedResult {
   int64_t wrong_gauge_violation_count = 0;
 };
 
-// P4 holds for true flows only at a site whose gauges are within GaugeErrorRow::kToleranceMm.
+// At sites whose gauges are wrong by over GaugeErrorRow::kToleranceMm. run_seed reports these separately.
 int64_t count_wrong_gauge_violations(const PromiseReport& grants) {
   int64_t count = 0;
   for (const ViolationGroup& group : grants.groups) {
@@ -229,6 +229,11 @@ SeedResult run_seed(uint64_t seed, const SearchOptions& options) {
         !sites.empty()) {
       result.failure += fmt::format("at rest in the rain: {}\n", fmt::join(sites, ", "));
     }
+    if (result.wrong_gauge_violation_count > 0) {
+      result.failure +=
+          fmt::format("{} violations of true flows at a wrong gauge{}\n", result.wrong_gauge_violation_count,
+                      result.failure.empty() ? ", and no other failure" : "");
+    }
   } catch (const std::exception& error) {
     result.failure = fmt::format("exception: {}\n", error.what());
   }
@@ -261,12 +266,7 @@ void run_unclaimed_seeds(const SearchOptions& options, SearchCounters& counters)
       fmt::print("seed {}: {}\n", seed, fmt::join(result.excused_losses, "; "));
       std::fflush(stdout);
     }
-    if (result.wrong_gauge_violation_count > 0) {
-      ++counters.wrong_gauge_count;
-      fmt::print("seed {}: {} violations of true flows at a wrong gauge\n", seed,
-                 result.wrong_gauge_violation_count);
-      std::fflush(stdout);
-    }
+    counters.wrong_gauge_count += result.wrong_gauge_violation_count > 0 ? 1 : 0;
     if (!result.failure.empty() && result.failure.find(options.expected_failure) != std::string::npos) {
       ++counters.failure_count;
       fmt::print("seed {}:\n{}", seed, result.failure);

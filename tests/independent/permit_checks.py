@@ -18,7 +18,9 @@ MAX_REVOCATION_MS = 60 * MINUTE_MS
 MIN_DRY_TIME_MS = 120 * MINUTE_MS
 REACTION_MS = 45_000
 HOP_REPEAT_MS = 3_000
-WAKING_RAIN_MM = 0.4  # Within two minutes.
+# A gauge wakes the mesh with 0.3 mm more than the leak. The rest covers the rounding of a record's times.
+WAKING_RAIN_MM = 0.35
+LEAK_MM_PER_H = 1
 MAX_WAKING_MS = 4 * MINUTE_MS
 RECOVERY_MS = 5 * MINUTE_MS
 HARMLESS_FAULT_PREFIXES = ("historian_", "meter_")
@@ -95,18 +97,31 @@ def check_heavy_rain(scenario: Scenario, run: Run, site: str, storage: Storage, 
                     site, "rain at", gauge, span)
 
 
+def list_waking_spans(rains: list[Rain]) -> list[Span]:
+    """Returns the shortest span up to the end of each record that has WAKING_RAIN_MM more than the leak."""
+    spans = []
+    for index, last in enumerate(rains):
+        depth_mm = 0.0
+        for first in reversed(rains[:index + 1]) if last.depth_mm > 0 else []:
+            depth_mm += first.depth_mm
+            if last.end_ms - first.start_ms > MIN_DRY_TIME_MS:
+                break
+            if depth_mm - LEAK_MM_PER_H * (last.end_ms - first.start_ms) / (60 * MINUTE_MS) >= WAKING_RAIN_MM:
+                spans.append(Span(first.start_ms, last.end_ms))
+                break
+    return spans
+
+
 def check_rests(scenario: Scenario, run: Run, site: str, storage: Storage, findings: Findings) -> None:
     """Rain at a covering gauge ends a rest in time."""
     rests = list_rests(run, site)
     for gauge in storage.gauges:
         path = find_path(run, site, gauge)
-        for first, second in pairwise(run.rain[gauge]):
-            span = Span(first.start_ms, second.end_ms + compute_transport_ms(scenario, path) + MAX_WAKING_MS)
-            if (first.depth_mm + second.depth_mm >= WAKING_RAIN_MM
-                    and second.end_ms - first.start_ms <= 2 * MINUTE_MS
-                    and is_path_working(scenario, run, path, span)):
+        for start_ms, end_ms in list_waking_spans(run.rain[gauge]):
+            span = Span(start_ms, end_ms + compute_transport_ms(scenario, path) + MAX_WAKING_MS)
+            if is_path_working(scenario, run, path, span):
                 findings.check("P4.6.rest", not any(
-                    start_ms <= span.start_ms and span.end_ms < end_ms for start_ms, end_ms in rests),
+                    rest.start_ms <= span.start_ms and span.end_ms < rest.end_ms for rest in rests),
                     site, "rested through rain at", gauge, span)
 
 

@@ -51,7 +51,7 @@ struct GrantEvidence {
         gauge_errors(input.directories),
         draws(input.directories),
         handovers(input.directories),
-        permit_checker(input, site_operator_spans),
+        permit_checker(input),
         operator_spans(std::move(site_operator_spans)),
         cloudburst_spans(searches.cloudbursts.get()),
         draw_spans(searches.draws.get()),

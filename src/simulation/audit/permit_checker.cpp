@@ -98,23 +98,11 @@ SpanSet find_tip_spans(const AuditedGauge& gauge, double tip_mm) {
 
 }  // namespace
 
-PermitChecker::PermitChecker(const AuditInput& input,
-                             const std::vector<std::vector<TimeSpan>>& operator_spans)
-    : manifest_(input.manifest), facts_(manifest_.permits) {
+PermitChecker::PermitChecker(const AuditInput& input) : manifest_(input.manifest), facts_(manifest_.permits) {
   if (facts_.sites.empty()) {
     return;
   }
   faults_ = find_permit_faults(manifest_);
-  for (const SiteFaultSpans& faults : faults_) {
-    surge_faults_.add_spans(faults.own_faults);
-  }
-  std::vector<TimeSpan> order_changes;
-  for (const std::vector<TimeSpan>& spans : operator_spans) {
-    for (const TimeSpan& span : spans) {
-      order_changes.insert(order_changes.end(), {{span.start_ms, span.start_ms}, {span.end_ms, span.end_ms}});
-    }
-  }
-  surge_faults_.add_spans(SpanSet(std::move(order_changes)));
   for (std::vector<TimeSpan>& spans : find_permit_runoff_spans(input)) {
     runoff_spans_.emplace_back(std::move(spans));
   }
@@ -165,7 +153,7 @@ const char* PermitChecker::find_objection(const HandoverRow& row) const {
   const SiteFaultSpans& faults = faults_[row.site];
   const bool may_see_runoff =
       runoff_spans_[row.site].overlaps(time_ms - kOneMinuteMs, time_ms + kOneMinuteMs) ||
-      surge_faults_.overlaps(time_ms - kRunoffFaultTailMs, time_ms);
+      faults.subtree_faults.overlaps(time_ms - kRunoffFaultTailMs, time_ms);
   if (row.permit == PermitState::kRevokedByRain) {
     return has_revoking_rain(row.site, time_ms) ? nullptr : "no gauge had rain that could revoke it";
   }

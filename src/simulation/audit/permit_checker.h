@@ -15,8 +15,7 @@ namespace stormmesh::audit {
 // Its checks may run concurrently.
 class PermitChecker {
  public:
-  // `operator_spans` are from find_operator_spans.
-  PermitChecker(const AuditInput& input, const std::vector<std::vector<TimeSpan>>& operator_spans);
+  explicit PermitChecker(const AuditInput& input);
 
   // `last_rest_ms` is the time of the site's last row with PermitState::kResting, which RestChecker checks.
   void check_handover(const HandoverRow& row, Findings& findings, int64_t last_rest_ms = kNeverMs) const;
@@ -59,9 +58,6 @@ class PermitChecker {
   // By site.
   std::vector<SpanSet> runoff_spans_;
   std::vector<SiteFaultSpans> faults_;
-  // Those of any site, and the start and end of each operator's order. They send a surge up and down the
-  // pipes, which sites can take for runoff.
-  SpanSet surge_faults_;
   // By gauge: rain that has tipped it for certain.
   std::vector<SpanSet> tip_spans_;
   std::vector<std::vector<WakingRain>> waking_rains_;  // By gauge.

@@ -57,6 +57,9 @@ std::vector<SiteFaultSpans> find_permit_faults(const AuditManifest& manifest) {
     manifest.get_site(gauge.site);
   }
   for (size_t site = 0; site < sites.size(); ++site) {
+    for (const size_t downstream_site : list_route(manifest, site)) {
+      sites[downstream_site].subtree_faults.add_spans(sites[site].own_faults);
+    }
     // Separate networks may share a zone.
     for (size_t gauge = 0; gauge < facts.gauges.size(); ++gauge) {
       if ((facts.gauges[gauge].zone_bit & facts.sites.at(site).covering_zones) != 0 &&

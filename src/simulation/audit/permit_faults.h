@@ -19,8 +19,9 @@ struct GaugePath {
 
 struct SiteFaultSpans {
   SpanSet outages;
-  SpanSet own_faults;     // Also its false readings.
-  SpanSet gauge_outages;  // Its `outages`, and the failures of its rain gauge.
+  SpanSet own_faults;      // Also its false readings.
+  SpanSet subtree_faults;  // The `own_faults` of it and of all sites upstream: these can falsify its runoff.
+  SpanSet gauge_outages;   // Its `outages`, and the failures of its rain gauge.
   std::vector<GaugePath> paths;
 };
 

@@ -1,0 +1,64 @@
+"""Expected failures on small sewers. Each `assert` shows that the run reached the state in question."""
+from pathlib import Path
+
+import pytest
+
+from small_sewer import Run, Sewer, format_fault
+from test_regression_storms import KNOWN_HARM
+
+LIMIT_M = 3.5
+
+
+def make_sewer_with_tank() -> Sewer:
+    """In 6 mm/h the inlet's own catchment fills the plant, so T stores all of its runoff."""
+    sewer = Sewer()
+    sewer.add_catchment("Inlet", 9)
+    sewer.add_gated_tank("T", "Inlet", 300, 4, has_gauge=True)
+    return sewer
+
+
+@KNOWN_HARM
+def test_a_drifting_gauge_lets_no_level_exceed_its_limit(tmp_path: Path) -> None:
+    drift = format_fault("sensor_drift", 2 * 3600, 8 * 3600, ["T"]) + "value = -0.2\n"
+    run = Run(make_sewer_with_tank().write_scenario(tmp_path, [(0, {}), (30, {"*": 6})], 8, drift))
+    depths_m = [float(row["peak_depth_m"]) for row in run.read_trace("release_states")
+                if row["site"] == "T" and float(row["gate_opening"]) < 1]
+    assert 3 < max(depths_m) < LIMIT_M + 0.4, "the level switch must trip 0.3 m above the limit"
+    if max(depths_m) > LIMIT_M + 0.05:
+        pytest.fail(f"the gate held back at a true depth of {max(depths_m)} m")
+
+
+@KNOWN_HARM
+def test_a_restart_of_two_minutes_releases_no_stored_water(tmp_path: Path) -> None:
+    sewer = make_sewer_with_tank()
+    sewer.add_catchment("TOut", 1)
+    rain = [(0, {}), (30, {"*": 6}), (210, {})]
+    steady_run, restarted_run = (
+        Run(sewer.write_scenario(tmp_path / name, rain, 6, fault)) for name, fault in
+        [("steady", ""), ("restarted", format_fault("crash", 200 * 60, 120, ["T"]))])
+    assert max(steady_run.list_depths_m("T")) > 1.5, "T must store water"
+    if restarted_run.river_spill_m3 > steady_run.river_spill_m3 + 10:
+        pytest.fail(f"{restarted_run.river_spill_m3} m3 spill, against {steady_run.river_spill_m3}")
+
+
+@KNOWN_HARM
+def test_a_gauge_that_reads_4_cm_low_trips_no_hardware(tmp_path: Path) -> None:
+    rain = [(0, {}), (120, {"*": 6}), (300, {})]
+    true_run, offset_run = (
+        Run(make_sewer_with_tank().write_scenario(tmp_path / name, rain, 8, table)) for name, table in
+        [("true", ""), ("offset", "[sensors]\noffset_m = [-0.04, -0.04]\n")])
+    assert true_run.summary["control"]["hardware_trip_count"] == 0
+    if offset_run.summary["control"]["hardware_trip_count"] > 0:
+        pytest.fail(f"{offset_run.river_spill_m3} m3 spill, against {true_run.river_spill_m3}")
+
+
+@KNOWN_HARM
+def test_a_site_that_needs_a_permit_stores_in_a_dry_outage_of_the_plant(tmp_path: Path) -> None:
+    sewer = Sewer()
+    sewer.add_gated_tank("T", "Inlet", 500, 14, has_gauge=True)
+    sewer.add_row("DWF", "TOut", "FLOW", 0.03)
+    sewer.add_row("CONTROLS", "RULE Outage\nIF SIMULATION TIME > 1\nTHEN CONDUIT Works STATUS = CLOSED")
+    run = Run(sewer.write_scenario(tmp_path, [(0, {})], 12))
+    assert run.get_storage_class("T") == "under_permit" and run.river_spill_m3 > 100
+    if max(run.list_depths_m("T")) < 0.15:
+        pytest.fail(f"T stayed empty while {run.river_spill_m3} m3 spilled")
