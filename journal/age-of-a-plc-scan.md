@@ -9,3 +9,4 @@
 **Cost.** Downstream state and loans are usable for 2 s less.
 
 **Test.** `FrameAgeTest.TheLatencyOfThePlcsScanCounts` covers the core, and no test the line in `system_devices.cpp` that sets the latency. The fault check itself was not run again.
+The new tests of this bug were seen to fail without the fix.

@@ -7,3 +7,4 @@
 **Fix.** A date beyond 33.8 years is treated like one before the start. A running program keeps its own time, and a boot counts from the start, which the historian corrects like any slow clock.
 
 **Test.** `SystemClock.ADateThatNoRecordCanHoldCountsAsOneBeforeTheDeploymentsStart`.
+The new tests of this bug were seen to fail without the fix.

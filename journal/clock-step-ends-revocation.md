@@ -18,3 +18,4 @@ Never counting that time was simpler, but would prolong a revocation at each ord
 **Cost.** A site that has never set an actuator, or whose PLC has restarted too, stays revoked for up to 30 minutes after a long outage.
 
 **Tests.** `RainPermitTest.ARevocationOutlastsAForwardStepOfTheClock` and `OnlyTheTimersOfThePlcShow*`. The tester's script exits 0.
+The second test was seen to fail without its fix.

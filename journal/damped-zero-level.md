@@ -16,3 +16,4 @@ Allowing 15 repeats after any fall was rejected without a run. An empty node rea
 **What remains.** A gauge that needs over a minute from 0.25 m to zero is drifting, and its zero is trusted for 300 s.
 
 **Tests.** `FailedGaugeTest.*`.
+The new tests of this bug were seen to fail without the fix.

@@ -9,3 +9,4 @@
 **PF3** is not reproduced: its seed has passed since the [safe depths](safe-depths.md). It read `expired` for one decision, so its first map took over 4 minutes, which this change does not alter.
 
 **Test.** `RainPermitTest.AWakingSiteIsDryOnlyOnceEveryCoveringGaugeIsOrHasTimedOut`.
+The new tests of this bug were seen to fail without the fix.

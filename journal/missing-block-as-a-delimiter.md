@@ -18,3 +18,4 @@ Two attempts accepted the exception as the closing delimiter if no other range h
 **What remains.** A PLC that refuses the only range of unique size, and does so with code 4 or ignores unused tables too, still gives no sample.
 
 **Test.** `ModbusClientTest.ARefusedRangeThatIsTheDelimiter*`, also under all patterns of 12 stalls.
+The new tests of this bug were seen to fail without the fix.

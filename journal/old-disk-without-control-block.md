@@ -25,3 +25,4 @@ A site with an old file in mode `shadow` has the alarm, but takes no lockout unt
 **Cost.** Five bytes in a request, four in an answer, and a table in store format 8.
 
 **Test.** `test_a_site_without_a_control_block_learns_from_the_historian_that_its_file_is_withdrawn`, which also restarts the historian.
+The test was not run without the fix. The tester's script exits 0 with it.

@@ -21,3 +21,4 @@ A version in each rain map was the alternative. It costs a byte in every frame, 
 **Cost.** With over 32 gauges, a site may be covered by more gauges than a new commissioning would give it.
 
 **Tests.** `RainGauges.AddingOneChangesTheZoneOfNoOther`, and `RainPlan.AnAddedGaugeMovesNoOtherEvenIfZonesAreShared`.
+The new tests of this bug were seen to fail without the fix.

@@ -11,3 +11,4 @@ The first attempt went on with ordinary test keys in the next epoch. The next bo
 **Cost.** About a minute more for each actuator. A second test without a boot in between leaves an empty epoch. A controller of an earlier release skips one after any test.
 
 **Tests.** Five more planted defects in `test_a_planted_defect_fails`.
+The new tests of this bug were seen to fail without the fix.

@@ -11,3 +11,4 @@ Accepting a large step only when it recurs would show each cloudburst a minute l
 **Cost.** A counter that is set forward by 2 to 17 mm revokes the permits for 30 minutes. The logger already booked up to 10 mm of that as rain.
 
 **Tests.** `RainIntensityTest.SeesACloudburstInTheFirstStep*` and `SamplesThatReadZero*`.
+The new tests of this bug were seen to fail without the fix.

@@ -15,3 +15,4 @@
 **What remains.** A PLC that takes heartbeats and refuses only the command registers raises no alarm at rest.
 
 **Test.** `WriteProtectedPlc.RaisesAnAlarmAtRestUntilItTakesAWriteAgain`.
+The new tests of this bug were seen to fail without the fix.

@@ -7,3 +7,4 @@
 **Fix.** Only a rollout may lower it. After a reload of an earlier version the site returns its actuators, and boots with `plc_defect`, as after a restart with that file.
 
 **Test.** `test_a_reload_of_an_old_file_lowers_no_retained_version`.
+The test was not run without the fix. The tester's script exits 0 with it.

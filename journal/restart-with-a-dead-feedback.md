@@ -9,3 +9,4 @@
 **Cost.** After a boot, a start may wait one minimum rest from any earlier command. The recalled starts leave the count together, and so up to an hour late. A lost disk still loses them.
 
 **Test.** `PumpLimitsTest.HoldAcrossRestartsWhileTheFeedbackIsDead`.
+The new tests of this bug were seen to fail without the fix.

@@ -16,3 +16,4 @@ Carrying the waiver's end across boots would keep the water stored, and was reje
 **Cost.** One more pass over the log at a boot with a driven actuator.
 
 **Test.** `HandoverPolicyTest.BootsInQuickSuccessionShareOneWaitForAGrant`.
+The new tests of this bug were seen to fail without the fix.

@@ -7,3 +7,4 @@
 **Fix.** While the level is frozen and no PLC clock is read, the site publishes its gauge only from 10 mm/h, which takes a moving counter.
 
 **Test.** `StoppedPlcTest.AFrozenLevelEndsTheRainLevelUnlessThePlcsClockRuns`.
+The new tests of this bug were seen to fail without the fix.

@@ -7,3 +7,4 @@
 **Fix.** Both count only the gauges of the site's own tree. Giving each tree zones of its own fails with over 32 trees.
 
 **Test.** `RainPlan.AGaugeThatSharesAZoneCoversNoSiteThatItsLevelCannotReach`. The audit's part was checked only by the tester's script.
+The new tests of this bug were seen to fail without the fix.
