@@ -20,7 +20,7 @@ A trace of each historian's orders, copies and attempts showed four causes. The 
 
 **Tests.** `FaultSearch.PartitionsRegression` with those seeds, and `FaultSearch.HistoriansRegression630002054`. Each failed before the fixes. They were applied together, so the table's assignment rests on the traces.
 
-**Results.** With the four fixes, 0 of 420 new seeds of `--partitions` failed, and 0 of 60 of `--historians --orders`.
+**Results.** With the four fixes, 2 of 1,600 new seeds of `--partitions` failed, with the two further causes below, and 0 of 230 of `--historians --orders`. After the last fix only 80 were run, and passed.
 
 **Cost.** Up to four more requests for a copy. A release of several lockouts can wait 5 s longer.
 
@@ -28,8 +28,13 @@ A trace of each historian's orders, copies and attempts showed four causes. The 
 
 ## A fifth cause
 
-In 750000088, 1 of the next 500 seeds, the copy of one part of a release was lost. A peer had the part with the request's id and sent it, so the release was listed as done while an override still ran.
+In 750000088, 1 of 1,320 new seeds, the copy of one part of a release was lost. A peer had the part with the request's id and sent it, so the release was listed as done while an override still ran.
 That part is now copied only after the others, which costs a release of several orders one more round trip to the gateways. `FaultSearch.ReleaseRegression750000088` failed before.
 
 A tester then found that this release never timed out without a gateway (YO1): the part that waited counted as queued, which restarts the client's timeout. It now counts so only while the part that it awaits is queued.
 `OutdatedView.TheTimeoutOfAReleaseOfTwoOrdersRunsWithoutAGateway` shows it.
+
+## A sixth
+
+In 790003034, 1 of 280 further seeds, a historian lost contact just after it took a release of two overrides. The operator's repeats kept only the part with the request's id eligible, so that was sent and executed first.
+It now overtakes no part that precedes it in the queue. That seed failed before the change and passed after it, on the same commit. Later changes of the control law moved its timing, so it is no regression test, and this cause has none.

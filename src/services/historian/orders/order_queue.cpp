@@ -369,7 +369,12 @@ std::vector<OutgoingOrder> OrderQueue::list_outgoing_orders(int64_t now_ms, cons
   for (const auto& item : due_orders_) {
     const auto& [actuator, due_orders] = item;
     const auto due = std::ranges::find_if(due_orders, [&](const DueOrder& order) {
-      return !is_waiting_for_copy(item.first, order) && is_end_known(view, {item.first, order.id}) &&
+      // The part with a release's own id stands for all, so it overtakes none that has to wait.
+      const auto is_its_part = [&](const DueOrder& earlier) {
+        return earlier.id == derive_release_part_id(order.id, find_order(item.first, earlier.id)->target_id);
+      };
+      return std::none_of(item.second.data(), &order, is_its_part) &&
+             !is_waiting_for_copy(item.first, order) && is_end_known(view, {item.first, order.id}) &&
              !may_have_unstored_end(*find_order(item.first, order.id));
     });
     if (due == due_orders.end()) {
