@@ -33,6 +33,9 @@ A weir with a true gauge passes 77 L/s of a share of 100 at 1 m of width. No law
 So `P4TheLocalRuleReleasesTheShare` now gives its weir the low gauge, with the same limits, and the true gauge has a bound of 60%.
 `P4AnOpenGateUnderAWaiverScalesTheDryWeatherFlowToItsDepth` pinned an estimate that lay under the possible flow, and is replaced by the test below.
 
+The twelve towns of [safe-depths](safe-depths.md), with this change and those of the shares and of [two small cities](harm-in-two-small-cities.md), save 22.3% of the ordinary spill (22.2% before) and add 0.37% of flooding (0.38%).
+Under the rain of the fifth town after each, they save 21.3% and add 0.27%.
+
 ## Tests
 
 The seed passes again. `P4NoErrorOfTheGaugesHidesTheFlowOfAnOpenGate` and `P4HoldsAtAWeirWhoseGaugeReadsLow` were seen to fail without the fix, and
@@ -43,4 +46,4 @@ The seed passes again. `P4NoErrorOfTheGaugesHidesTheFlowOfAnOpenGate` and `P4Hol
 - An open, drowned gate with a read head of 5 to 50 cm and opposite errors is still understated: `KnownBugOppositeErrorsHideNoFlowOfAnOpenDrownedGate`. Both options that end it did more harm, although the second's may be scatter.
 - At the dry-weather depth, the worst errors are several times the flow, and would close gates on dry days. `KnownBugAGaugeThatReadsTheDryWeatherDepthHidesNoFlow` shows that in the estimate.
 - PF7, the tolerance that is spent again after a gauge's repair, follows an error of over 5 cm, which [no law can see](wrong-gauges-break-p4.md). Its seed 52001408 passes.
-- PF8's seeds 54003521 and 55001375 and the storm `mixed/60/70016/front` are passing tests.
+- PF8's seeds 54003521 and 55001375 and the storm `mixed/60/70016/front` are passing tests, and 63000572 and 8000079 pass too. None could be traced, since none still fails.
