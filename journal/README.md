@@ -291,6 +291,8 @@ overtaken starts with a status line that names its successor.
 - [dry-weather-surges](dry-weather-surges.md) (partly open): Draining gates overflow in dry weather.
 - [draining-under-loss-bursts](draining-under-loss-bursts.md) (open): A city does not drain under long loss bursts.
 - [harm-behind-pinned-seeds](harm-behind-pinned-seeds.md) (partly open): Regression storms passed only by their seed, and hid a hunting gate and open gates that ignored their shares.
+- [harm-in-two-small-cities](harm-in-two-small-cities.md): Two small cities spilled more, or stayed full for days.
+- [limits-of-the-law-rerun](limits-of-the-law-rerun.md): The law's known issues that had no test.
 - [overflow-of-pump-runs](overflow-of-pump-runs.md) (partly open): Control added to an overflow that pump runs cause every day.
 - [demand-for-dead-volume](demand-for-dead-volume.md): A well took the whole offer for water that it never pumps.
 - [throttled-beside-free-volume](throttled-beside-free-volume.md): A tank was throttled while the inlet was empty.
@@ -325,6 +327,11 @@ overtaken starts with a status line that names its successor.
 
 ## Bugs: Rain permits and cloudbursts
 
+- [dead-gauge-kept-a-permit](dead-gauge-kept-a-permit.md): Far from a dead gauge, a permit lasted up to four times too long.
+- [dry-gauge-first-at-a-wake](dry-gauge-first-at-a-wake.md): A waking site logged `dry` in rain (FD5), or `expired`.
+- [rain-counter-in-steps](rain-counter-in-steps.md): A rain counter that moved in steps revoked no permit.
+- [slow-renewal-in-a-deep-sewer](slow-renewal-in-a-deep-sewer.md): On a long chain, sites rested in steady rain.
+- [stopped-plc-vouched-for-rain](stopped-plc-vouched-for-rain.md): A stopped PLC without a control block vouched for light rain.
 - [storage-trial-missed-storms](storage-trial-missed-storms.md) (partly replaced): The storage trial passed storage that floods streets.
 - [storage-trial-too-lenient](storage-trial-too-lenient.md) (partly open): The storage trial was kinder than the law.
 - [revocations-used-up-starts](revocations-used-up-starts.md): Short revocations used up a pump's starts.
@@ -343,11 +350,14 @@ overtaken starts with a status line that names its successor.
 - [partial-apply-renumbers-rain-zones](partial-apply-renumbers-rain-zones.md): After an incomplete `apply` that adds a rain gauge, a site is not revoked in a cloudburst.
 - [fifth-branch-of-rain](fifth-branch-of-rain.md): The fifth branch of a site ignored its own gauge.
 - [handover-in-light-rain](handover-in-light-rain.md): A handover in light rain flooded the street below a tank.
+- [zone-shared-by-two-networks](zone-shared-by-two-networks.md): A gauge of another network was listed as covering a site.
 
 ## Bugs: Commissioning
 
 - [commissioning-misread-models](commissioning-misread-models.md): Commissioning misread four kinds of model.
 - [gates-into-different-nodes](gates-into-different-nodes.md) (partly open): Gates into different nodes added river spill.
+- [live-sites-above-shadow-stations](live-sites-above-shadow-stations.md): Live sites above shadow stations overflowed in dry weather.
+- [outage-at-the-models-start](outage-at-the-models-start.md): An outage at the model's start lowered the shares permanently.
 - [reach-smaller-than-a-pump-run](reach-smaller-than-a-pump-run.md): A reach that one pump fills in seconds.
 - [surge-into-a-siphon](surge-into-a-siphon.md): Two stations that start together flooded their manhole.
 
@@ -360,9 +370,15 @@ overtaken starts with a status line that names its successor.
 
 ## Bugs: Safety guard, sensors and PLCs
 
+- [age-of-a-plc-scan](age-of-a-plc-scan.md): The deployment's check subtracted 1.5 s from each data age.
 - [backwater-taken-for-drift](backwater-taken-for-drift.md): Backwater passed for a drifting gauge.
 - [drift-across-reboots](drift-across-reboots.md): A reboot made a drifted sensor trusted again.
+- [missing-block-as-a-delimiter](missing-block-as-a-delimiter.md): In shadow mode, a serial PLC without the control block gave no sample.
+- [open-limits-of-a-site](open-limits-of-a-site.md): Bugs of a site that stay open.
+- [overrides-kept-a-pump-off](overrides-kept-a-pump-off.md): Above the flood level, repeating "start the pump" kept it off.
+- [plc-test-passed-faulty-programs](plc-test-passed-faulty-programs.md): `--test-plc` passed four faulty programs.
 - [repaired-gauge](repaired-gauge.md) (partly open): A repaired gauge stays suspect.
+- [restart-with-a-dead-feedback](restart-with-a-dead-feedback.md): A restart voided a pump's limits while its feedback was dead.
 - [shut-gate-taken-for-drift](shut-gate-taken-for-drift.md): An override that shut a gate undid itself.
 - [storm-run-passed-for-dry](storm-run-passed-for-dry.md): A pump station vouched for dry weather in a storm.
 - [surge-raised-sensor-alarm](surge-raised-sensor-alarm.md): A true surge raised a sensor alarm.
@@ -422,12 +438,20 @@ overtaken starts with a status line that names its successor.
 
 ## Bugs: Orders
 
+- [cut-off-page-showed-released-lockout](cut-off-page-showed-released-lockout.md): A page whose historian was cut off showed a released lockout as in force.
 - [delayed-release](delayed-release.md): A delayed release ended a later lockout.
+- [lockout-pending-behind-a-failed-disk](lockout-pending-behind-a-failed-disk.md): A lockout latched behind a relay with a failed disk, and stayed `pending`.
+- [lockout-returned-after-its-release](lockout-returned-after-its-release.md): A dead gateway returned a lockout after its release.
+- [order-dialog-hid-its-result](order-dialog-hid-its-result.md): The page hid the order form, or misreported an order that was not stored.
+- [orders-that-no-record-decides](orders-that-no-record-decides.md): Bugs of orders that stay open.
 - [overtaken-orders](overtaken-orders.md): A delayed order replaced a later one.
 - [duplicate-lockouts](duplicate-lockouts.md): Two crews filled the four lockouts.
 - [starved-orders](starved-orders.md): Other operators and dead sites blocked orders.
 - [refused-override](refused-override.md): A refused override took effect.
 - [expired-override](expired-override.md): An expired override ended others, or took effect.
+- [url-list-waited-at-cut-off-watch](url-list-waited-at-cut-off-watch.md): A list of URLs spent all of `--wait-s` at a `watch` that was cut off.
+- [waiting-order-not-logged](waiting-order-not-logged.md): `watch` did not log an order that was waiting when it stopped.
+- [watch-repeated-an-interrupted-order](watch-repeated-an-interrupted-order.md): `watch` went on sending an order whose command had been interrupted.
 - [withdrawn-override](withdrawn-override.md): The release of a pending override ended an earlier one.
 - [missing-order-copies](missing-order-copies.md): Answers ignored the copies on missing gateways.
 - [gateway-never-asked](gateway-never-asked.md): The historian stopped waiting for gateways that it had never asked.
@@ -506,6 +530,10 @@ overtaken starts with a status line that names its successor.
 ## Bugs: Site log and its delivery
 
 - [acknowledge-after-replication](acknowledge-after-replication.md): Two disk losses minutes apart destroyed acknowledged records.
+- [clock-beyond-the-records](clock-beyond-the-records.md): A site whose clock was 72 years ahead lost every status.
+- [losses-without-a-copy](losses-without-a-copy.md): Losses for which no copy exists.
+- [record-given-up-after-an-hour](record-given-up-after-an-hour.md): A record that was unreadable for an hour never arrived.
+- [records-keep-their-sites-date](records-keep-their-sites-date.md): The views had only a site's own date.
 - [replica-copies-too-few](replica-copies-too-few.md): Two more ways for two disk losses to destroy acknowledged records.
 - [replica-writes-in-the-site-loop](replica-writes-in-the-site-loop.md): A gateway with a slow disk stopped controlling while its replica was rewritten.
 - [epoch-used-twice](epoch-used-twice.md) (partly replaced): An epoch was used twice.
@@ -531,7 +559,13 @@ overtaken starts with a status line that names its successor.
 
 ## Bugs: Historian, backup and restore
 
+- [damaged-period-index](damaged-period-index.md): A flipped bit in PostgreSQL's index of periods hid records from a report.
+- [late-and-future-levels](late-and-future-levels.md): The copy between historians missed late levels, and those of a wrong clock.
 - [level-copy-under-loss](level-copy-under-loss.md): An empty replacement never finished copying levels under packet loss.
+- [move-past-an-unreadable-page](move-past-an-unreadable-page.md): One unreadable PostgreSQL page made a move copy nothing.
+- [pass-over-levels-never-ended](pass-over-levels-never-ended.md): A historian stayed `catching_up` with no site lacking.
+- [restart-marks-levels-unverified](restart-marks-levels-unverified.md): A plain restart marked levels as unverified.
+- [restore-redates-a-drifted-boot](restore-redates-a-drifted-boot.md): `restore` replaced the backup's clock leads.
 - [row-checksums](row-checksums.md): A flipped bit in a total, a level, an order or an alarm action went unnoticed.
 - [damaged-index-and-id](damaged-index-and-id.md): One flipped bit in an index or in the deployment's id stopped the historian.
 - [damaged-status-block](damaged-status-block.md): One flipped bit stopped the historian for good.
@@ -580,9 +614,13 @@ overtaken starts with a status line that names its successor.
 - [frozen-postgres-backend](frozen-postgres-backend.md): A frozen PostgreSQL backend was awaited without a limit.
 - [mass-boot-syncs](mass-boot-syncs.md): A city's boot stopped the historian for a sync at each site.
 - [period-index-in-postgres](period-index-in-postgres.md): On PostgreSQL, the report of a period read the whole store.
+- [watch-prefers-cut-off-store](watch-prefers-cut-off-store.md): `watch` preferred a store that hears no site to one that is catching up.
+- [wrong-historian-clock-spreads](wrong-historian-clock-spreads.md): One historian's wrong clock spread to every store and report.
 
 ## Bugs: Meters and spill records
 
+- [complete-before-its-end](complete-before-its-end.md): A return was complete before a reading had confirmed its end.
+- [long-pause-prolonged-a-spill](long-pause-prolonged-a-spill.md): A pause of days just after a spill reported days of spill.
 - [meter-against-the-level](meter-against-the-level.md): A plausible wrong value in dry weather was booked as a spill.
 - [meter-alarm-repeated](meter-alarm-repeated.md): Correcting a clock repeated a meter_fault.
 - [meter-alarm-vanished](meter-alarm-vanished.md): A meter fault left the alarm list unacknowledged.
@@ -616,9 +654,13 @@ overtaken starts with a status line that names its successor.
 - [meter-wrap-onto-zero](meter-wrap-onto-zero.md) (replaced): A true wrap onto 0 was retracted.
 - [meter-wrong-crest](meter-wrong-crest.md): A wrong crest made a healthy meter's water unknown.
 - [metrics-retraction](metrics-retraction.md): A retraction made a counter fall.
+- [open-limits-of-returns](open-limits-of-returns.md): Open bugs of returns and alarms, and why they stay.
+- [power-cut-reads-as-no-spill](power-cut-reads-as-no-spill.md): A short power cut of a whole site read as no spill.
+- [renamed-outfall-in-returns](renamed-outfall-in-returns.md): A renamed outfall stayed in every later return.
 - [renamed-outfall](renamed-outfall.md): Renaming an outfall gave wrong volumes.
 - [rename-in-letter-case](rename-in-letter-case.md): An outfall that was renamed in letter case had two totals.
 - [reclassified-overflow](reclassified-overflow.md): A node that `apply` made an overflow kept its old class.
+- [total-exact-in-a-log-failure](total-exact-in-a-log-failure.md): A site that could not log showed a total of 0 as exact.
 - [unmapped-meter](unmapped-meter.md): A meter that nobody read showed as no spill.
 - [spill-count-mismatch](spill-count-mismatch.md): `spills.csv` and `annual.csv` counted different spills.
 - [spill-refused-reading](spill-refused-reading.md): A flood that ended during a log failure was never logged.
@@ -645,8 +687,10 @@ overtaken starts with a status line that names its successor.
 
 ## Bugs: Deployment
 
+- [access-limits-without-a-fix](access-limits-without-a-fix.md): The remaining limits of logins and keys.
 - [apply-accepts-harmful-changes](apply-accepts-harmful-changes.md): `apply` took three changes that lost records or stopped a branch.
 - [refused-configuration-kept](refused-configuration-kept.md): A refused configuration replaced the controller's file.
+- [reload-lowered-the-version](reload-lowered-the-version.md): SIGHUP with an old file lowered the version in the PLC.
 - [reverted-apply-stops-historian](reverted-apply-stops-historian.md): A reverted `apply` stopped the historian for good.
 - [unapplied-scenario](unapplied-scenario.md): `watch` showed a scenario that was never applied.
 - [old-copy-undoes-revocation](old-copy-undoes-revocation.md): `apply` from an old copy undid a revocation.
@@ -665,6 +709,7 @@ overtaken starts with a status line that names its successor.
 - [missed-revocation](missed-revocation.md): A historian that missed `revoke` took the revoked gateway's records.
 - [reinstate-without-row](reinstate-without-row.md): `apply --reinstate` of a site without a row prints "Done.", and then blocks `rotate-keys` and `apply`.
 - [rotation-cut-off-the-installed-watch](rotation-cut-off-the-installed-watch.md): `rotate-keys` cut off the installed `watch`.
+- [unsynced-deployment-files](unsynced-deployment-files.md): `apply`, `revoke` and `rotate-keys` left files unsynced.
 - [upgrade-order-for-overlapping-readings](upgrade-order-for-overlapping-readings.md): The upgrade stopped at a reading that overlaps the control block.
 - [watch-service-restarts](watch-service-restarts.md): The `watch` service stopped for good, and missed a renewed certificate.
 - [healed-historian-takes-revoked-records](healed-historian-takes-revoked-records.md): A historian that was cut off during `revoke` takes the revoked gateway's records.
@@ -673,6 +718,15 @@ overtaken starts with a status line that names its successor.
 
 ## Bugs: Control room, statuses and alarms
 
+- [alarms-after-a-step-of-the-historian](alarms-after-a-step-of-the-historian.md): An ended alarm returned after the historian's clock was set back.
+- [alerts-held-while-catching-up](alerts-held-while-catching-up.md): No alert ended while the historian was catching up.
+- [births-outlast-the-keep-alive](births-outlast-the-keep-alive.md): Over a slow link the bridge reconnected without end.
+- [frozen-store-left-scada-good](frozen-store-left-scada-good.md): A frozen PostgreSQL server left SCADA good for 35 s.
+- [historian-down-had-no-name](historian-down-had-no-name.md): `historian_down` did not name the historian.
+- [old-rain-in-the-last-hour](old-rain-in-the-last-hour.md): After a clock was set back, old rain was the last hour's.
+- [replica-alarm-after-an-outage](replica-alarm-after-an-outage.md): A healed backhaul paged `replica_failed` at every gateway.
+- [returning-relay-revived-a-dead-site](returning-relay-revived-a-dead-site.md): A dead site was `reporting` when its relay returned.
+- [spill-in-an-outage-never-paged](spill-in-an-outage-never-paged.md): A spill that began and ended in an outage never paged.
 - [watch-with-a-failed-historian](watch-with-a-failed-historian.md): A frozen database stopped the page, and a released lockout stayed in force on it.
 - [unknown-on-the-dashboard](unknown-on-the-dashboard.md): The dashboard showed what it did not know as nothing.
 - [readings-shown-as-current](readings-shown-as-current.md): Readings that were unknown showed as current.
@@ -736,11 +790,14 @@ overtaken starts with a status line that names its successor.
 - [later-storm-in-interface-file](later-storm-in-interface-file.md): A later storm in a routing interface file counted as stored water.
 - [later-storm-in-runoff-and-rdii-files](later-storm-in-runoff-and-rdii-files.md): A later storm in a runoff or RDII file counted as stored water.
 - [baseline-with-other-hydrology](baseline-with-other-hydrology.md): `harm` accepted a baseline with three times the inflow.
+- [replay-of-a-removed-site](replay-of-a-removed-site.md): Removing a site changed the replay of an earlier period.
+- [study-limits-without-a-fix](study-limits-without-a-fix.md): The remaining limits of studies.
 - [verdict-against-another-run](verdict-against-another-run.md) (partly replaced): Python's verdict on harm accepted any baseline.
 - [verdict-against-other-faults](verdict-against-other-faults.md): The verdict on harm accepted three kinds of foreign run.
 - [verdict-against-other-inputs](verdict-against-other-inputs.md): A verdict against another hot start, or other rain factors.
 - [verdict-against-other-options](verdict-against-other-options.md): `harm` accepted a baseline with other options or tides.
 - [orders-in-the-baseline](orders-in-the-baseline.md): Orders in the baseline acquitted harmful runs.
+- [workers-of-another-build](workers-of-another-build.md): A study took segments from a worker of another build.
 - [worse-outfalls-across-years](worse-outfalls-across-years.md): An outfall that was better was listed as worse.
 - [files-of-another-run](files-of-another-run.md): Studies trusted files that had changed, or were another run's.
 - [checkpoint-of-another-release](checkpoint-of-another-release.md) (partly open): No checkpoint of an earlier release resumed.
@@ -777,6 +834,7 @@ overtaken starts with a status line that names its successor.
 - [cluster-clock-went-back](cluster-clock-went-back.md): A resumed cluster's clock went back.
 - [copied-cluster-directory](copied-cluster-directory.md): The audit trusted a rolled-back trace.
 - [news-age-after-power-loss](news-age-after-power-loss.md): The worst news age read as the age of the run.
+- [overloaded-modbus-cluster](overloaded-modbus-cluster.md): A cluster that cannot keep its speed reports P2 as broken.
 - [plant-result-layout](plant-result-layout.md): `plant.result` changed its layout within one format version.
 - [trace-truncated-epochs](trace-truncated-epochs.md): A cluster's trace kept 16 bits of an epoch.
 - [overloaded-cluster-verdict](overloaded-cluster-verdict.md): An overloaded cluster reports P2 as broken.
@@ -788,11 +846,14 @@ overtaken starts with a status line that names its successor.
 - [audit-after-launcher-restart](audit-after-launcher-restart.md) (partly open): The audit said that P4 was broken after a launcher's restart.
 - [audit-rollback-during-plant-outage](audit-rollback-during-plant-outage.md): The audit said that P2 was broken after a rollback during the plant's outage.
 - [audit-skipped-releases](audit-skipped-releases.md): The audit said that P4 held where it had not checked.
+- [excuses-of-the-audit](excuses-of-the-audit.md): Excuses that the checks of P4 had gained after failures.
+- [local-latch-broke-the-audit](local-latch-broke-the-audit.md): The audit reported P4 as broken under a local latch.
 - [suspended-override-unchecked](suspended-override-unchecked.md): The audit excused a suspended override without checking its order.
 - [planted-lease-bug-masked](planted-lease-bug-masked.md): An invariant hid a planted bug from the audit.
 
 ## Bugs: Tests, reviews, build and manual
 
+- [checks-made-strict](checks-made-strict.md): Weakened checks and flaky tests, reviewed.
 - [fault-search-jobs](fault-search-jobs.md): The fault search's threads spent their time in SQLite's locks.
 - [order-tests-reviewed](order-tests-reviewed.md) (replaced): Tests of orders that checked too little.
 - [independent-check-of-undriven-sites](independent-check-of-undriven-sites.md): The independent check failed every site that is left to the model.

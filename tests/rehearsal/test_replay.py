@@ -91,7 +91,8 @@ def test_a_shadow_pilot_gets_its_possible_saving_which_a_gap_or_a_wrong_model_qu
     assert not {"poor_fit", "spill_mismatch"} & qualifications.keys()
 
     replace_text(pilot.path / "city.inp", r"^(S_N\d RG\d N\d) \S+", r"\1 3")
-    assert {"poor_fit", "spill_mismatch"} <= list_qualifications(replay_period(pilot, *period)).keys()
+    wrong_replay = replay_period(pilot, *period, "--scenario", pilot.scenario)
+    assert {"poor_fit", "spill_mismatch"} <= list_qualifications(wrong_replay).keys()
 
     assert "another replay" in pilot.run_command("replay", *period, "--out", pilot.path / "replay",
                                                  expected_status=2)
