@@ -1,6 +1,7 @@
 #include "operations/dashboard/alarms.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <nlohmann/json.hpp>
 
@@ -236,6 +237,20 @@ TEST_F(AlarmsTest, TheMetricsLeaveOutOnlyTheCountersOfSitesThatHaveNotCaughtUp) 
   EXPECT_THAT(metrics, testing::Not(testing::HasSubstr("node=\"0\"")));
   EXPECT_THAT(metrics, testing::HasSubstr("node=\"1\""));
   EXPECT_THAT(metrics, testing::HasSubstr("\nstormmesh_missing_sites 1\n"));
+}
+
+// Prometheus can page only for an alarm that some series names.
+TEST_F(AlarmsTest, KnownBugAReturnedMediumAlarmHasNoSeries) {
+  state_.time_ms = 600'000;
+  state_.clock_speed = 1;
+  state_.statuses[5].cleared_alarms = {{"flood", 60'000, 500'000}};
+  state_.statuses[9].cleared_alarms = {{"stuck_actuator", 60'000, 500'000}};
+  ASSERT_EQ(get_alarm_priority("stuck_actuator"), AlarmPriority::kMedium);
+  ASSERT_THAT(list_states(), ElementsAre(AlarmState::kReturned, AlarmState::kReturned));
+  const std::string metrics = format_metrics(state_, city_);
+  ASSERT_THAT(metrics, testing::HasSubstr(R"({alarm="flood",site=)"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(metrics, testing::HasSubstr(R"({alarm="stuck_actuator",site=)")),
+                          "stuck_actuator");
 }
 
 TEST_F(AlarmsTest, AnAlarmOfTheStoreHasTheSameStates) {

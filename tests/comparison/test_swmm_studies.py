@@ -3,9 +3,11 @@ import csv
 import ctypes
 import json
 import os
+import shutil
 from pathlib import Path
 
 import pytest
+from all_storage import disable_storage_trial
 from tank_study import (TANK_MODEL, THROTTLE_SITE, THROTTLED_MODEL, judge_longer_storage, run_program,
                         write_interface_file, write_scenario)
 
@@ -333,3 +335,16 @@ def test_passive_and_local_take_the_same_steps_at_a_drowned_gate():
     passive, local = (run_scenario(scenario, "--plant", "swmm", "--policy", policy)
                       for policy in ("passive", "local"))
     assert passive["river_spill_ml"] == local["river_spill_ml"] > 0
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="README.md, Known issues")
+def test_a_pump_start_into_a_surcharged_sewer_floods_no_street() -> None:
+    directory = shutil.copytree(Path(__file__).parents[1] / "cases/flooding-below-a-gate", Path("city"))
+    disable_storage_trial(directory)
+    passive_ml, mesh_ml = (run_scenario(directory / "scenario.toml", "--plant", "swmm", "--policy", policy,
+                                        "--threads", 1, "--duration-h", 5)["floods_ml"]
+                           for policy in ("passive", "mesh"))
+    assert passive_ml == {}
+    assert sum(mesh_ml.values()) < 8e6, mesh_ml
+    if mesh_ml:
+        pytest.fail(f"`mesh` floods {mesh_ml} ml")

@@ -1,6 +1,7 @@
 #include "analysis/harm/verdict.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "analysis/harm/harm.h"
 #include "platform/support/input_error.h"
@@ -91,6 +92,22 @@ TEST(HarmVerdictTest, HarmStartsAboveEachLimit) {
     EXPECT_THAT(list_checks(judge_value(boundary.above_limit), HarmStatus::kHarm),
                 ElementsAre(boundary.name));
   }
+}
+
+TEST(HarmVerdictTest, KnownBugTheVerdictOfAStormOmitsAnOutfallThatSpillsTwiceAsOften) {
+  const auto judge_run = [](int duration_h) {
+    const auto make_run = [&](const char* policy, int spill_count, double volume_ml) {
+      const json outfalls{{"A", {{"count_12_24", spill_count}, {"volume_ml", volume_ml}}},
+                          {"B", {{"count_12_24", 1}, {"volume_ml", 1000e6 - volume_ml}}}};
+      return make_summary(policy, {{"/run/simulated_s", 3600 * duration_h},
+                                   {"/years/0", {{"year", 2025}, {"outfalls", outfalls}}}});
+    };
+    return judge_harm({make_run("mesh", 2, 800e6), make_run("passive", 1, 400e6)});
+  };
+  ASSERT_THAT(judge_run(97).format_text(), HasSubstr("A (2025: 1 to 2 spills"));
+  const HarmVerdict verdict = judge_run(24);
+  ASSERT_THAT(verdict.outfall_rises, ElementsAre(testing::Field(&OutfallRise::outfall, "A")));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(verdict.format_text(), "none"), "format_text");
 }
 
 TEST(HarmVerdictTest, FloodingOfOneCubicMetreIsAllowedInASmallStorm) {

@@ -278,5 +278,33 @@ TEST(Resend, SkipsWhatTheHistorianHasReadFromAReplica) {
   EXPECT_GE(network.historian->get_last_key(1), key);
 }
 
+// The longest time that one of 20 single records takes from the end of a chain of 15 hops to the store.
+int64_t measure_max_delay_s(double loss) {
+  TestNetwork network(make_chain_plan(16));
+  network.loss = loss;
+  network.run_for(1800);
+  const auto site = static_cast<SiteIndex>(network.sites.size() - 1);
+  EventLog& log = network.sites[site].log.value();
+  int64_t max_delay_s = 0;
+  for (int index = 0; index < 20; ++index) {
+    log.append(draw_command_record(network.random, network.now_ms));
+    log.commit();
+    const RecordKey key = log.get_last_key();
+    int64_t delay_s = 0;
+    for (; delay_s < 3600 && network.historian->get_last_key(site) < key; delay_s += 5) {
+      network.run_for(5);
+    }
+    max_delay_s = std::max(max_delay_s, delay_s);
+  }
+  return max_delay_s;
+}
+
+TEST(LossyChain, KnownBugASingleRecordTakesOverTenMinutes) {
+  ASSERT_LE(measure_max_delay_s(0), 300);
+  const int64_t max_delay_s = measure_max_delay_s(0.22);
+  ASSERT_LT(max_delay_s, 3600);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_delay_s, 600), "max_delay_s");
+}
+
 }  // namespace
 }  // namespace stormmesh::test

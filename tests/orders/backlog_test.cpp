@@ -1,4 +1,6 @@
 // Orders and new records pass the backlog of an outage or of a lost store.
+#include <gtest/gtest-spi.h>
+
 #include "log/test_records.h"
 #include "orders/order_fixture.h"
 #include "services/historian/store/database.h"
@@ -102,6 +104,24 @@ TEST_F(LongResend, AReleaseWaitsForTheLogThatAloneHasTheAuthorOfAHeldLockout) {
   EXPECT_FALSE(try_order(OrderAction::kRelease));
   ASSERT_TRUE(is_resending());
   ASSERT_TRUE(repeat_order(OrderAction::kRelease));
+  EXPECT_TRUE(run_until([&] { return list_held_ids().empty(); }));
+}
+
+TEST_F(LongResend, KnownBugAReleaseWaitsForTheGatewaysWholeLog) {
+  TestSite& gateway = network.sites[0];
+  for (int count = 0; count < 40'000; ++count) {
+    gateway.log->append(draw_command_record(network.random, network.now_ms));
+  }
+  gateway.log->commit();
+  ASSERT_TRUE(run_until([&] { return gateway.log->is_drained(); }));
+  const uint32_t lockout_id = lock_out("crew");
+  network.run_for(300);
+  ASSERT_THAT(list_held_ids(), ElementsAre(lockout_id));
+  start_resend();
+  ASSERT_GE(open_reader().read_statuses().at(kTarget).catch_up_stage, CatchUpStage::kOrdersKnown);
+  const bool is_release_accepted = try_order(OrderAction::kRelease).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_release_accepted), "is_release_accepted");
+  ASSERT_TRUE(is_release_accepted || repeat_order(OrderAction::kRelease));
   EXPECT_TRUE(run_until([&] { return list_held_ids().empty(); }));
 }
 

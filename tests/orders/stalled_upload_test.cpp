@@ -1,4 +1,6 @@
 // A relay whose disk has failed passes on orders and statuses, and no records.
+#include <gtest/gtest-spi.h>
+
 #include "orders/order_fixture.h"
 
 namespace stormmesh::test {
@@ -24,6 +26,20 @@ TEST_F(StalledUpload, ALockoutIsAcknowledgedAlsoAfterARelease) {
   network.run_for(600);
   ASSERT_THAT(list_held_ids(), IsEmpty());
   expect_acknowledged_lockout("divers");
+
+  relay.disk.is_failing = false;
+  network.run_for(1800);
+  EXPECT_THAT(read_states(), testing::Each(OrderState::kAcknowledged));
+}
+
+TEST_F(StalledUpload, KnownBugAnExecutedReleaseStaysPending) {
+  expect_acknowledged_lockout("crew");
+  submit_order(OrderAction::kRelease);
+  network.run_for(3600);
+  ASSERT_THAT(list_held_ids(), IsEmpty());
+  ASSERT_EQ(read_orders().back().action, OrderAction::kRelease);
+  const OrderState release_state = read_states().back();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(release_state, OrderState::kPending), "release_state");
 
   relay.disk.is_failing = false;
   network.run_for(1800);

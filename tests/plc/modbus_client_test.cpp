@@ -1,5 +1,6 @@
 #include "core/plc/modbus_client.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <boost/crc.hpp>
@@ -165,6 +166,23 @@ TEST(ModbusClientTest, NoSequenceOfRtuStallsShiftsASampleWhoseDelimiterIsARange)
 TEST(ModbusClientTest, ARefusedRangeThatIsTheDelimiterIsInvalidAloneAndShiftsNoSample) {
   expect_no_shifted_sample({kUint32, kUint16}, false, 10);
   expect_no_shifted_sample({kUint16, kUint16, kUint32}, false, 30);
+}
+
+TEST(ModbusClientTest, KnownBugARefusedDelimiterGivesNoSampleIfUnusedTablesAreIgnored) {
+  const auto count_samples = [](bool ignores_other_tables, std::optional<uint16_t> refused_address) {
+    SerialSite site({kUint32, kUint16});
+    site.server.ignores_other_tables = ignores_other_tables;
+    site.server.refused_address = refused_address;
+    int sample_count = 0;
+    for (int index = 0; index < 100; ++index) {
+      sample_count += site.read_sample() ? 1 : 0;
+    }
+    return sample_count;
+  };
+  ASSERT_EQ(count_samples(true, std::nullopt), 100);
+  ASSERT_GE(count_samples(false, 10), 99);
+  const int sample_count = count_samples(true, 10);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(sample_count, 0), "sample_count");
 }
 
 TEST(ModbusClientTest, NoSequenceOfRtuStallsShiftsASampleWhoseDelimiterIsAnUnusedTable) {
