@@ -119,11 +119,11 @@ std::vector<OperatorEvent> convert_to_orders(const City& city, std::span<const A
   const int64_t end_ms = convert_to_ms(city.model.options.duration_s + 3600);
   std::vector<OperatorEvent> orders;
   uint32_t actuator_number = 0;
-  for (SiteIndex site = 0; site < city.sites.size(); ++site) {
+  for (size_t site = 0; site < city.sites.size(); ++site) {
     for (uint8_t index = 0; const DrivenLink& actuator : city.sites[site].actuators) {
       append_orders({.asset = city.model.links[actuator.link].name,
                      .by = "replay",
-                     .site = site,
+                     .site = static_cast<SiteIndex>(site),
                      .actuator_index = index++},
                     actuator_settings[actuator_number++], actuator.limits.gate_stroke_s, end_ms, orders);
     }
