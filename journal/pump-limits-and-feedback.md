@@ -30,3 +30,5 @@ Only the level shows such a start. An undriven pump that seems at rest at or abo
 The first version did not delay the law's start either. `P4TheLocalRuleReleasesTheShare/TwinPumps` then failed: beside a twin that was still undriven, the law took its own run for an inherited one, and exempted it from P4.
 A run signal in the control block would be exact, but is a new version of that block. The rule does not cover a pump that rules start, or a PLC whose start depth is below the model's.
 `ATakeoverDoesNotStopAPumpWhoseFeedbackHasNotYetRisen` fails without it.
+
+It also misses a pump that lowers the level below its start depth before the next decision (YO3), which a tester stopped after 6 s. That is an expected failure, and needs the run signal.

@@ -22,3 +22,6 @@ The first fix had covered only a pump that is left to the model.
 
 A `mesh` site that reboots during such an override forgets who took the pump, and waits as before.
 The tests are `AnOverrideLeavesNoWaitForStartsThatTheOwnOperationHasUsed` and `AnOverrideToRunDoesNotKeep...`; both fail without the fix.
+
+**What a tester then found (YO2).** An override that arrived within the minimum rest still took the pump over stopped, for 529 s. It now leaves any pump without a start to the hardware (`AnOverrideToRunInTheRest...`, which failed before).
+A long override that has run the pump dry with its last start still holds it off until the flood level. Returning it there would need the trip detector and the audit to know a return under an override; we did not try that. It is an expected failure.

@@ -10,3 +10,9 @@
 
 **Test.** `PumpLimitsTest.HoldAcrossRestartsWhileTheFeedbackIsDead`.
 The new tests of this bug were seen to fail without the fix.
+
+## The first fix counted old starts (YK1)
+
+A tester's healthy pump was held off until the well was at 3.2 m, above its limit of 3. The boot had moved the log's dates by what it took for a step of the clock, which was a local latch, and had dated records of the future as the present.
+Too high a count overflows the well, and too low a count costs a start or two. So a boot now recalls starts only while the pump is still driven and the PLC's last change agrees with the log.
+A restart for a step of the clock, or of over a minute, therefore forgets them. `ABootRecallsNoStartThatIsOverAnHourOld` fails without this.

@@ -7,7 +7,7 @@ from urllib.parse import urlsplit
 import pytest
 from login_client import add_accounts, run_command, start_watch
 
-from conftest import TIMEOUT_S
+from conftest import TIMEOUT_S, wait_until
 
 
 def post_order_and_close(url: str, token: str, order: dict[str, object]) -> str:
@@ -34,3 +34,13 @@ def test_an_order_whose_client_has_closed_is_not_stored_later(running_pilot, act
         pilot.start_program("historian")
         run_command("lockout", url, "G_R6", "--wait-s", TIMEOUT_S / 2, token=token)
     assert pilot.query("SELECT count(*) FROM orders") == [(1,)]
+
+
+def test_a_client_that_closes_only_its_sending_side_can_give_an_override(running_pilot):
+    pilot = running_pilot
+    add_accounts(pilot.deployment, alice="operator")
+    token = run_command("token", "add", pilot.deployment, "alice", "script").strip()
+    order = {"asset": "G_R2", "action": "override", "setting": 0.1, "duration_s": 86_400}
+    with start_watch(pilot.deployment) as url:
+        # The historian may be catching up, or take over a second on a loaded machine.
+        wait_until(lambda: post_order_and_close(url, token, order).startswith("HTTP/1.1 200"))

@@ -62,6 +62,27 @@ TEST_F(PumpLimitsTest, HoldAcrossRestartsWhileTheFeedbackIsDead) {
   }
 }
 
+TEST_F(PumpLimitsTest, ABootRecallsNoStartThatIsOverAnHourOld) {
+  for (const Duration outage : {0min, 62min}) {
+    medium.erase();
+    create_station();
+    store_override(0, 0);
+    start_pump_under_override();
+    for (int count = 1; count < get_limits().max_starts_per_hour; ++count) {
+      switch_pump(false);
+      switch_pump(true);
+    }
+    switch_pump(false);
+    run_for(62min - outage);
+    plc->advance_time(outage);
+    plc->set_local_latch(0, true);
+    plc->set_local_latch(0, false);
+    boot_controller();
+    store_override(0, 1);
+    EXPECT_TRUE(run_until(120s, [&] { return get_pump().is_running; })) << outage.count();
+  }
+}
+
 class SoftStopTest : public PumpLimitsTest, public testing::WithParamInterface<int> {
  protected:
   SoftStopTest() { get_pump().feedback_ramp = std::chrono::seconds(GetParam()); }

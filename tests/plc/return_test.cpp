@@ -1,5 +1,7 @@
 // An actuator goes back to the PLC's own logic when its order ends, and that is no hardware trip.
 
+#include <gtest/gtest-spi.h>
+
 #include "plc/station_fixture.h"
 
 namespace stormmesh::test {
@@ -110,6 +112,51 @@ TEST_F(ReturnTest, AnOverrideToRunDoesNotKeepAPumpWithoutStartsFromItsOwnStart) 
   ASSERT_FALSE(plc->pumps[0].is_running);
   plc->level_m = 1.6F;
   EXPECT_TRUE(run_until(10s, [&] { return plc->pumps[0].is_running; }));
+}
+
+TEST_F(ReturnTest, AnOverrideToRunInTheRestDoesNotKeepAPumpWithoutStartsFromItsOwnStart) {
+  create_station();
+  config.mode = SiteMode::kLocal;
+  plc->pumps[0].counted_starts_ms.assign(6, plc->now_ms);
+  plc->level_m = 1.6F;
+  boot_controller();
+  run_for(200s);
+  plc->level_m = 0.45F;
+  run_for(20s);
+  store_override(0, 1);
+  run_for(120s);
+  ASSERT_FALSE(plc->pumps[0].is_running);
+  plc->level_m = 1.6F;
+  EXPECT_TRUE(run_until(10s, [&] { return plc->pumps[0].is_running; }));
+}
+
+TEST_F(ReturnTest, KnownBugAnOverrideToRunHoldsAPumpOffAfterItsLastStart) {
+  create_station();
+  config.mode = SiteMode::kLocal;
+  plc->pumps[0].counted_starts_ms.assign(5, plc->now_ms);
+  start_driven_pumps();
+  plc->level_m = kDryLevelM;
+  run_for(120s);
+  ASSERT_FALSE(plc->pumps[0].is_running);
+  plc->level_m = 1.6F;
+  run_for(120s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(plc->pumps[0].is_running), "is_running");
+}
+
+TEST_F(ReturnTest, KnownBugATakeoverStopsAPumpThatHasLoweredTheLevelBeforeItsFeedbackRises) {
+  create_station();
+  config.mode = SiteMode::kLocal;
+  plc->pumps[0].counts_by_feedback = true;
+  plc->pumps[0].feedback_delay = 14s;
+  boot_controller();
+  run_for(201s);
+  plc->level_m = 1.51F;
+  run_for(1s);
+  ASSERT_TRUE(plc->pumps[0].is_running);
+  plc->level_m = 1.45F;
+  store_override(0, 0);
+  run_for(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(plc->pumps[0].is_running), "is_running");
 }
 
 TEST_F(ReturnTest, ATripUnderAnOverrideRaisesTheAlarm) {

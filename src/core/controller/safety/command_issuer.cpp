@@ -45,8 +45,12 @@ bool has_unreported_trip(const EventLog& log, const ActuatorReading& reading) {
   return true;
 }
 
-// Gives `guard` the commanded starts of the last hour that the PLC's count lacks.
+// Gives `guard` the commanded starts of the last hour that the PLC's count lacks. A false count would keep
+// the pump off, so it gives none if the hardware has had the pump since, or if the log's dates are in doubt.
 void recall_starts(const EventLog& log, uint8_t index, const Sample& sample, Guard& guard) {
+  if (!sample.actuators[index].is_driven || measure_clock_step_ms(log, sample.actuators[index]) != 0) {
+    return;
+  }
   struct History {
     int64_t last_start_ms = kNeverMs;
     int start_count = 0;
@@ -54,7 +58,6 @@ void recall_starts(const EventLog& log, uint8_t index, const Sample& sample, Gua
   };
   History history;
   History before_command;
-  const int64_t step_ms = measure_clock_step_ms(log, sample.actuators[index]);
   LogCursor cursor = log.find_replay_cursor();
   SectorBuffer buffer;
   while (const std::optional<Record> record = log.read_required_record(cursor, &buffer)) {
@@ -64,11 +67,11 @@ void recall_starts(const EventLog& log, uint8_t index, const Sample& sample, Gua
     if (record->kind == RecordKind::kCommand) {
       before_command = history;
       const bool is_return = Reason{record->detail} == Reason::kHardware;
-      const int64_t time_ms = std::min(record->time_ms + step_ms, sample.time_ms);
-      if (history.is_stopped && !is_return && record->value > 0 &&
-          Duration(sample.time_ms - time_ms) < std::chrono::hours(1)) {
+      const Duration age(sample.time_ms - record->time_ms);
+      if (history.is_stopped && !is_return && record->value > 0 && age >= Duration(0) &&
+          age < std::chrono::hours(1)) {
         ++history.start_count;
-        history.last_start_ms = time_ms + kActionPeriod.count();
+        history.last_start_ms = record->time_ms + kActionPeriod.count();
       }
       history.is_stopped = !is_return && record->value == 0;
     } else if (record->kind == RecordKind::kOutcome) {

@@ -306,8 +306,8 @@ std::optional<Guard::Decision> Guard::protect_pump(uint8_t actuator_index, Decis
   }
   // A pump that its own floats still switch is taken over as it stands, unless the level is high. For an
   // override to run, that would only prevent the start that its floats can still give.
-  const bool lacks_start = decision.reason == Reason::kOverride && !is_running && has_water &&
-                           has_min_time_elapsed(actuator_index, sample);
+  const bool lacks_start = decision.reason == Reason::kOverride && !is_running &&
+                           reading.starts_in_last_hour >= limits.max_starts_per_hour;
   if (!reading.is_driven && !lacks_start && sample.depth_m <= config_.get_flood_reading_m()) {
     return Decision{is_running ? reading.target : 0, Reason::kSafety, MoveCause::kEquipmentProtection};
   }
