@@ -59,7 +59,7 @@ OrderReceipt send_order(OrderLink& link, const OperatorOrder& order,
            ((answer && answer->is_replicated) || now_us - queued_us >= timeout_us);
   };
   for (int64_t retry_us = 0; !exchange.is_finished() && !has_timed_out();) {
-    if (is_cancelled()) {
+    if (!(answer && answer->is_replicated) && is_cancelled()) {
       if (answer && answer->order_id != 0) {
         break;
       }

@@ -35,7 +35,8 @@ struct OrderReceipt {
 };
 
 // Returns once the order is durable at the historian and at a gateway, and either it is in force or
-// `acknowledgement_timeout` has passed. It sends no further repeat once `is_cancelled` returns true.
+// `acknowledgement_timeout` has passed. Until the order is durable, it gives up once `is_cancelled` returns
+// true.
 //
 // Throws InputError for an order that the historian refuses; and std::runtime_error if the historian does not
 // answer, cannot judge the order yet, or no gateway confirms a copy.
