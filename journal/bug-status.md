@@ -1,62 +1,76 @@
 # The state of every known bug
 
 The ids are those of `../shared/KNOWN_BUGS.md`, and those of the later finds TC, TL and TT, which have an entry each ([leads](leads-from-outside-tests.md)).
-VC, VO, VR, VS and WB are the finds of the testers of the fixes, who also listed [weaker tests](tests-weakened-by-the-fixes.md).
+XC, XK and XT are those of the third round of testers. VC, VO, VR, VS, WB, YK, YO, YR and YS are the finds of the testers of the fixes, who also listed [weaker tests](tests-weakened-by-the-fixes.md).
 The [README](../README.md#known-issues) describes the open ones. "Script" means an expected failure in [open_bugs.csv](../tests/known_bugs/open_bugs.csv), which gives the test of each id.
-A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of them is.
+A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of them is. Semicolons separate ids in the order of their entries.
 
 | ids | state | test or entry |
 | --- | --- | --- |
-| CL7, CL11, CL12, CN16, TT1 | open | script |
-| CL6, CL8, CN12, TC4, TC9 | open | script |
-| CN21, OR2, OR4, OR6, TC10 | open | script |
-| LH2, LH11, TT11 | open | script |
-| MP1, MP6, MT6, TT6, TT7 | open | script |
-| CN17, DB1, DB2, DB3, TL5, TL10 | open | script |
-| KL5 | open | script |
-| LM8, MT7, TT5, TT9 | open | script |
-| VC3 | open | script; [old-disk-without-control-block](old-disk-without-control-block.md) |
-| VC6 | open | script; [loans-flood-a-long-shared-pipe](loans-flood-a-long-shared-pipe.md) |
+| CL6, CL12 | attempted and not landed | script; the fix flips two harm tests: [slow-renewal-in-a-deep-sewer](slow-renewal-in-a-deep-sewer.md), [dead-gauge-kept-a-permit](dead-gauge-kept-a-permit.md) |
+| CL7, MP6, MP3, R3's rest | not attempted | script or expected failure; [open-limits-of-a-site](open-limits-of-a-site.md), [open-limits-of-returns](open-limits-of-returns.md) |
+| CT2's rest, CT4, CT5's rest, CT10, CT12, CT13's rest, CT15, CT23, PF5 | not attempted again | expected failures; see the README |
+| CT14, LS6's rest | attempted and undone | expected failures; [limits-of-the-law-rerun](limits-of-the-law-rerun.md), [final-with-one-replica](final-with-one-replica.md) |
+| CT7, CT17, CT20, CT25, CT26, two cases of an open gate | open, reproduced | expected failures; [limits-of-the-law-rerun](limits-of-the-law-rerun.md), [open-gate-before-a-storm](open-gate-before-a-storm.md) |
+| CT18, CT19, CT27, PF6, PF7, PF9 | not reached | **no test** of their own |
+| CT6, CT8, CT16, PF3, PF8 | not reproducible in a few runs | [limits-of-the-law-rerun](limits-of-the-law-rerun.md), [open-limits-of-a-site](open-limits-of-a-site.md) |
+| PF1 | shown to have no fix | expected failure; [wrong-gauges-break-p4](wrong-gauges-break-p4.md) |
+| CT22, MP8 | no fix, or it needs a feature | expected failures; [open-limits-of-a-site](open-limits-of-a-site.md) |
+| OR1, OR6, OR10, OR12, OR13, OR15 | shown to have no fix | expected failures; [orders-that-no-record-decides](orders-that-no-record-decides.md) |
+| OR3, OR5, OR9 | open, reproduced | expected failures; [orders-that-no-record-decides](orders-that-no-record-decides.md) |
+| FD6, LH2, LH3, LH4, LH5, LH7, LH10, DB3, WC8 | no fix without another copy | expected failures; [losses-without-a-copy](losses-without-a-copy.md) |
+| LH6 | not attempted | `TheLevelsOfASiteBehind` |
+| LH9 | no fix for scrubbed rows; salvage not reached | **no test** |
+| MP1, MP4, MP5, DB1, DB4 | shown to have no fix | expected failures, but for DB4; [open-limits-of-returns](open-limits-of-returns.md) |
+| DB6, DB7 | not reached | **no test** |
+| MP7, FL2 | traced: the product is right, and the test fails if its controller is paused | [open-limits-of-returns](open-limits-of-returns.md) |
+| KL3, KL5, and the rest of KL1, KL4 and R2 | no fix, or it needs a feature | expected failures; [access-limits-without-a-fix](access-limits-without-a-fix.md), [missed-revocation](missed-revocation.md) |
+| KL2 | not attempted | `test_a_copy_from_before_the_first_account` |
+| KL7, KL8, KL10 | outside the fault model | **no test** |
+| KL9 | not reproducible | [access-limits-without-a-fix](access-limits-without-a-fix.md) |
+| R6 | manual corrected | [access-limits-without-a-fix](access-limits-without-a-fix.md) |
+| SI1 to SI7, FD3, WC18 | open, reproduced, but for SI5 | expected failures; [study-limits-without-a-fix](study-limits-without-a-fix.md), [checks-made-strict](checks-made-strict.md) |
+| SI8, SI10, CU1, CU2, CU4 | not attempted | expected failures; see the README |
+| LM8 | open, traced | script; [overloaded-modbus-cluster](overloaded-modbus-cluster.md) |
+| SI9, SI11, SI12, CU3, CU5, CU6, MP9, FL4, FL5, FL6, WC6, WC10, WC15 | not reached, or unchanged | **no test** |
+| WC17, WC19, WC23, WC24, FL8 | partly fixed | [checks-made-strict](checks-made-strict.md) |
+| WC16; FL7 | reviewed and kept; not reproducible | [checks-made-strict](checks-made-strict.md) |
+| WC25 | fixed but for five scripts that need old programs | [ported-reproducers](ported-reproducers.md) |
+| FL3 | fixed | [checks-made-strict](checks-made-strict.md) |
+| WC2, WC3, WC20; WC21 in part | fixed | [excuses-of-the-audit](excuses-of-the-audit.md) |
+| WC4, WC7 | tightened; the full-size check has not run since | [age-of-a-plc-scan](age-of-a-plc-scan.md), [cut-off-page-showed-released-lockout](cut-off-page-showed-released-lockout.md) |
+| PF2, PF4, YK5 | fixed | [open-gate-before-a-storm](open-gate-before-a-storm.md) |
+| VC6; CL11 | fixed | [loans-flood-a-long-shared-pipe](loans-flood-a-long-shared-pipe.md), [live-sites-above-shadow-stations](live-sites-above-shadow-stations.md) |
+| CT21, YK2 | fixed | [outage-at-the-models-start](outage-at-the-models-start.md) |
+| CT11 | fixed in two of three cities | [harm-in-two-small-cities](harm-in-two-small-cities.md) |
+| CN16, YK6; TT1; CL8; FD5 | fixed | [rain-counter-in-steps](rain-counter-in-steps.md), [partial-apply-renumbers-rain-zones](partial-apply-renumbers-rain-zones.md), [zone-shared-by-two-networks](zone-shared-by-two-networks.md), [dry-gauge-first-at-a-wake](dry-gauge-first-at-a-wake.md) |
+| TC4; TC9; TC10; CN12 | fixed | [damped-zero-level](damped-zero-level.md), [restarts-keep-gate-shut](restarts-keep-gate-shut.md), [refused-writes-raise-no-alarm](refused-writes-raise-no-alarm.md), [plc-test-passed-faulty-programs](plc-test-passed-faulty-programs.md) |
+| VC3, XK2, YK3 | partly fixed | expected failures; [old-disk-without-control-block](old-disk-without-control-block.md) |
+| XK1, YK1; XK3; XK4, and XK8 in part; XK9 | fixed | [restart-with-a-dead-feedback](restart-with-a-dead-feedback.md), [reload-lowered-the-version](reload-lowered-the-version.md), [missing-block-as-a-delimiter](missing-block-as-a-delimiter.md), [clock-beyond-the-records](clock-beyond-the-records.md) |
+| XK5; XK6 | fixed | [overrides-kept-a-pump-off](overrides-kept-a-pump-off.md), [end-of-control](end-of-control.md) |
+| XK7, YO3; XK10, YO2 | partly fixed | expected failures; [pump-limits-and-feedback](pump-limits-and-feedback.md), [pump-limits-at-a-return](pump-limits-at-a-return.md) |
+| OR2, YO4; OR4; CN21; PG11, PG13 | fixed | [cut-off-page-showed-released-lockout](cut-off-page-showed-released-lockout.md), [first-override-refused-after-a-pause](first-override-refused-after-a-pause.md), [waiting-order-not-logged](waiting-order-not-logged.md), [order-dialog-hid-its-result](order-dialog-hid-its-result.md) |
+| OR8; OR11 | partly fixed | expected failures; [overrides-and-a-dead-gateway](overrides-and-a-dead-gateway.md), [lockout-returned-after-its-release](lockout-returned-after-its-release.md) |
+| XC1, YO5; XC2; XC9 | fixed | [watch-repeated-an-interrupted-order](watch-repeated-an-interrupted-order.md), [override-queued-in-watch](override-queued-in-watch.md), [url-list-waited-at-cut-off-watch](url-list-waited-at-cut-off-watch.md) |
+| WB1; TT11; XT3; XT5; XC5 | fixed | [late-and-future-levels](late-and-future-levels.md), [reinstate-without-row](reinstate-without-row.md), [restore-redates-a-drifted-boot](restore-redates-a-drifted-boot.md), [restart-marks-levels-unverified](restart-marks-levels-unverified.md), [watch-prefers-cut-off-store](watch-prefers-cut-off-store.md) |
+| XT1, XT2, YS1, YS3; LH8 | partly fixed | expected failures; [wrong-historian-clock-spreads](wrong-historian-clock-spreads.md), [record-given-up-after-an-hour](record-given-up-after-an-hour.md) |
+| TT6; TT7, XT7; TL5; TL10; CN17; R7 | fixed | [revoked-site-keeps-moved-meter](revoked-site-keeps-moved-meter.md), [revoked-gauge-stays-in-returns](revoked-gauge-stays-in-returns.md), [shelving-under-fast-clock](shelving-under-fast-clock.md), [own-alarm-action-not-shown](own-alarm-action-not-shown.md), [frozen-store-left-scada-good](frozen-store-left-scada-good.md), [births-outlast-the-keep-alive](births-outlast-the-keep-alive.md) |
+| XC3; XC4; XC6, YR4; XC7, YR5, YR6; XC10; XT6 | fixed | [old-rain-in-the-last-hour](old-rain-in-the-last-hour.md), [alerts-held-while-catching-up](alerts-held-while-catching-up.md), [alarms-after-a-step-of-the-historian](alarms-after-a-step-of-the-historian.md), [replica-alarm-after-an-outage](replica-alarm-after-an-outage.md), [total-exact-in-a-log-failure](total-exact-in-a-log-failure.md), [long-pause-prolonged-a-spill](long-pause-prolonged-a-spill.md) |
+| MT6, YR1; DB2, YR2, YR3; LH11; XC8; PG14 | partly fixed | [renamed-outfall-in-returns](renamed-outfall-in-returns.md), [spill-in-an-outage-never-paged](spill-in-an-outage-never-paged.md), [records-keep-their-sites-date](records-keep-their-sites-date.md), [returning-relay-revived-a-dead-site](returning-relay-revived-a-dead-site.md), [historian-down-had-no-name](historian-down-had-no-name.md) |
+| TT5, YS4; TT9; MT7, PG9, PG15, YS2, YS5; XT4 | fixed | [replay-credits-override-to-mesh](replay-credits-override-to-mesh.md), [replay-reads-unapplied-scenario](replay-reads-unapplied-scenario.md), [replay-of-a-removed-site](replay-of-a-removed-site.md), [local-latch-broke-the-audit](local-latch-broke-the-audit.md) |
+| YK4 | not fixed: a store of an unreleased build of format 8 is moved aside | **no test** |
 | VO4 | fixed | [healed-historian-takes-revoked-records](healed-historian-takes-revoked-records.md) |
 | VO5 | fixed | [unknown-override-starts-later](unknown-override-starts-later.md) |
 | VS2 | fixed | [removal-after-a-partition](removal-after-a-partition.md) |
 | VS3 | fixed | [offline-removal-of-the-newer-store](offline-removal-of-the-newer-store.md) |
 | VS5 | fixed | [removal-loses-levels](removal-loses-levels.md) |
 | VS4 | fixed | [restore-at-an-upgrade-revises-volumes](restore-at-an-upgrade-revises-volumes.md) |
-| CT4 | open | `test_known_harm` |
-| CT23 | open | `test_known_harm_of_an_island` |
-| CT10 | open | `throttled-tank-spills` |
-| CT11 | open | `test_a_small_city_has_no_harm` |
-| CT12 | open | `steep-gates-drain-too-far`, `test_known_harm` |
-| CT15 | open | `test_known_harm_of_heavy_radio_loss`, `cloudburst-floods-streets` |
-| CT21 | open | `AnOutageAtTheModelsStart` |
-| PF4 | open | `P4HoldsAtAWeirWhose` |
-| PF5 | open | `KnownBugASurgeIsNoRunoff` |
-| CT22 | open | `AConstantZeroIsSuspect` |
-| OR8 | open | `AGatewayThatDiedLongBeforeARestart` |
-| LH6 | open | `TheLevelsOfASiteBehind` |
-| KL2 | open | `test_a_copy_from_before_the_first_account` |
-| KL3 | open | `test_a_rotation_replaces` |
-| SI8 | open | `test_five_gates_that_each_save_a_third` |
-| CU1 | open | `test_a_run_survives_the_loss` |
-| CU2 | open | `test_the_audit_checks_every_lease` |
-| SI10 | open | `test_an_interrupted_run_of_a_release` |
-| CT6, CT7, CT8, CT14, CT17, CT18, CT19, CT20, CT26, CT27 | open | **no test** |
-| CT16, CT25, FD5, PF1, PF2, PF3, PF6, PF7, PF8 | open | **no test** |
-| OR1, OR3, OR5, OR9, OR10, OR11, OR12, OR13, OR15 | open | **no test** |
-| FD6, LH3, LH4, LH5, LH7, LH8, LH9, LH10, MP8 | open | **no test** |
-| FL2, MP3, MP4, MP5, MP7 | open | **no test** |
-| DB4, DB6, DB7, PG11, PG13, PG14, R7 | open | **no test** |
-| KL7, KL8, KL9, KL10, R6 | open | **no test** |
-| CU3, CU5, CU6, FD3, PG9, PG15, SI1, SI2, SI3, SI4, SI5, SI6, SI7, SI9, SI12 | open | **no test** |
-| CU4, FL3, FL4, FL5, FL6, FL7, FL8, MP9, PF9, SI11, WC2, WC3, WC4, WC6, WC7, WC8, WC10, WC15, WC16, WC17, WC18, WC19, WC20, WC21, WC23, WC24, WC25 | open | **no test** |
-| what the fix of CN4 leaves, and each remainder below that names no test or id | open | **no test** |
 | FL1 | fixed | [chance-failures](chance-failures.md) |
 | LS1, LS2 | fixed | [slow-postgres-statement](slow-postgres-statement.md) |
 | MT12 | fixed | [removed-historian](removed-historian.md) |
-| LS3 | fixed for records | [removed-historian](removed-historian.md), [proof-before-a-removal](proof-before-a-removal.md); left: late levels, and WB1 (script) |
+| LS3 | fixed | [removed-historian](removed-historian.md), [proof-before-a-removal](proof-before-a-removal.md), [late-and-future-levels](late-and-future-levels.md) |
 | LM10 | fixed | [complete-by-timeout](complete-by-timeout.md) |
-| LS4 | partly fixed | [complete-by-timeout](complete-by-timeout.md); left: a historian that lacks only levels (script) |
+| LS4 | fixed, by an alarm in place of the phase | [complete-by-timeout](complete-by-timeout.md) |
 | LS5 | fixed | [rebooting-gateway](rebooting-gateway.md) |
 | LS6 | partly fixed | [final-with-one-replica](final-with-one-replica.md); left: a single gateway |
 | MT4, LS7 | fixed | [one-list-of-tables](one-list-of-tables.md) |
@@ -86,7 +100,7 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | SF1, SF4 | fixed | [age-of-own-sample](age-of-own-sample.md) |
 | SF6 | fixed | [end-of-control](end-of-control.md) |
 | CN4, CN11, TC5, TC12 | fixed | [invalid-actuator-readings](invalid-actuator-readings.md) |
-| TC3 | partly fixed | [lockout-at-another-plc](lockout-at-another-plc.md); left: `commission` accepts one PLC for two sites |
+| TC3 | fixed for sites on one network | [lockout-at-another-plc](lockout-at-another-plc.md) |
 | LS8 | fixed | [order-copies-filled-a-ring](order-copies-filled-a-ring.md) |
 | SF5 | fixed | [pause-and-frame-age](pause-and-frame-age.md) |
 | LM1 | fixed | [pause-raised-the-upload-timeout](pause-raised-the-upload-timeout.md) |
@@ -101,16 +115,16 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | S3, S5, CN20 | fixed | [undated-water](undated-water.md) |
 | R4 | manual corrected, code unchanged | [undated-water](undated-water.md) |
 | R3 | partly fixed | [undated-water](undated-water.md); left: simulated runs count from 1 L/s |
-| PG2 | partly fixed | [undated-water](undated-water.md); left: the period is `provisional`, and still `complete` |
+| PG2 | fixed | [undated-water](undated-water.md), [complete-before-its-end](complete-before-its-end.md) |
 | CN3, CN5, CN8, CN9, CN10, CN14, CN15, CN18, TL9, TT2 | fixed | [spill-witnesses](spill-witnesses.md) |
 | CN2, VR5 | fixed | [spill-witnesses](spill-witnesses.md), [restart-hides-a-plc-stop](restart-hides-a-plc-stop.md) |
 | a delayed response read as a STOP | fixed | [delayed-response-read-as-a-stop](delayed-response-read-as-a-stop.md) |
-| TL12 | partly fixed | [spill-witnesses](spill-witnesses.md); left: a radio outage |
+| TL12 | fixed | [spill-witnesses](spill-witnesses.md), [returning-site-total](returning-site-total.md) |
 | CN13 | fixed | [rain-blips](rain-blips.md) |
 | PG3, PG5, PG6, PG10, PG12, PG16 | fixed | [return-page-statements](return-page-statements.md) |
 | PG4 | partly fixed | [return-page-statements](return-page-statements.md); left: the modes at the period's start |
 | CL9 | fixed | [shared-pipes](shared-pipes.md) |
-| CL10 | partly fixed | [shared-pipes](shared-pipes.md); left: VC6 |
+| CL10 | fixed | [shared-pipes](shared-pipes.md), [loans-flood-a-long-shared-pipe](loans-flood-a-long-shared-pipe.md) |
 | CL2, CL3 | fixed | [no-permit-no-storage](no-permit-no-storage.md) |
 | CL5 | fixed | [river-gate-stores-water](river-gate-stores-water.md) |
 | ST8, ST10 | fixed | [first-boot-on-stored-water](first-boot-on-stored-water.md) |
@@ -130,16 +144,16 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | S1, CN1, MT2 | fixed | [rotation-cut-off-the-installed-watch](rotation-cut-off-the-installed-watch.md) |
 | KL1 | partly fixed | [missed-revocation](missed-revocation.md); left: a historian that reaches no witness |
 | CN19 | fixed | [unconfirmed-accounts](unconfirmed-accounts.md) |
-| KL4 | partly fixed | [unconfirmed-accounts](unconfirmed-accounts.md); left: a restore revives removed accounts, and a new password keeps the tokens |
+| KL4 | partly fixed | [unconfirmed-accounts](unconfirmed-accounts.md); left: a restore revives removed accounts |
 | MT3 | fixed | [export-overwrote-the-last-period](export-overwrote-the-last-period.md) |
 | MT1 | fixed | [frozen-volumes-in-every-store](frozen-volumes-in-every-store.md) |
 | S7, R5 | fixed | [watch-service-restarts](watch-service-restarts.md); R5 has no test, and systemd was not run |
 | MT5 | manual corrected, code unchanged | [upgrade-order-for-overlapping-readings](upgrade-order-for-overlapping-readings.md) |
 | CL4 | fixed | [fifth-branch-of-rain](fifth-branch-of-rain.md) |
-| a first override after a pause | partly fixed | [first-override-refused-after-a-pause](first-override-refused-after-a-pause.md); left: an actuator with no command in this boot, and a restart |
+| a first override after a pause | partly fixed | [first-override-refused-after-a-pause](first-override-refused-after-a-pause.md); left: a PLC that has never had a command |
 | VC2, VC5 | fixed | [first-boot-on-stored-water](first-boot-on-stored-water.md) |
 | VC7 | fixed | [shared-pipes](shared-pipes.md) |
-| VC1 | partly fixed | [stamp-collision](stamp-collision.md); left: a lockout through a wrong address, for one pair of sites in 2,048 |
+| VC1 | fixed to one pair of sites in 524,288 | [stamp-collision](stamp-collision.md) |
 | VC4 | fixed | [override-with-invalid-feedback](override-with-invalid-feedback.md) |
 | VO1 | fixed | [unconfirmed-lockout-refused](unconfirmed-lockout-refused.md) |
 | VO2 | fixed | [unwritable-historian-location](unwritable-historian-location.md) |
@@ -149,7 +163,7 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | VR2 | fixed | [spill-after-a-held-spill](spill-after-a-held-spill.md) |
 | VR3 | fixed | [weather-of-merged-spills](weather-of-merged-spills.md) |
 | VR4 | fixed | [pending-consequence-pages](pending-consequence-pages.md) |
-| VR6 | partly fixed | [false-lead-of-an-ended-boot](false-lead-of-an-ended-boot.md); left: a correction with a reboot of the historian's machine |
+| VR6 | partly fixed | [false-lead-of-an-ended-boot](false-lead-of-an-ended-boot.md); left: no boot of that time still runs |
 | TT4 | fixed | [replay-charges-lockout-to-control](replay-charges-lockout-to-control.md) |
 | TT8 | fixed | [replay-ignores-tip-size](replay-ignores-tip-size.md) |
 | TT10 | fixed | [study-cuts-delayed-override](study-cuts-delayed-override.md) |
@@ -165,10 +179,9 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | KL6 | partly fixed | [reused-account-name](reused-account-name.md); left: the limits in docs/logins.md |
 | LH12 | partly fixed | [backup-and-restore-time](backup-and-restore-time.md) |
 | OR14, DB5 | partly fixed | [five-years-of-history](five-years-of-history.md) |
-| a replaced override called `unknown` | partly fixed | [replaced-override-called-unknown](replaced-override-called-unknown.md); left: the page |
-| lockouts that outlast their release | open | [bursts-of-lockouts-in-a-partition](bursts-of-lockouts-in-a-partition.md) |
+| a replaced override called `unknown` | fixed | [replaced-override-called-unknown](replaced-override-called-unknown.md) |
+| lockouts that outlast their release | fixed, with YO1 | [bursts-of-lockouts-in-a-partition](bursts-of-lockouts-in-a-partition.md) |
 | LM3 | fixed | [statuses-behind-one-gateway](statuses-behind-one-gateway.md) |
-| WB2 | open | script; [clock-lead-lacked-transit](clock-lead-lacked-transit.md) |
-| an open gate before a storm | open | `AnOpenGateExceedsItsShareBeforeAStorm`; [open-gate-before-a-storm](open-gate-before-a-storm.md) |
-| WC5 | partly fixed | [deployment-on-real-disks](deployment-on-real-disks.md); left: no small version is a test |
+| WB2 | fixed | [clock-lead-lacked-transit](clock-lead-lacked-transit.md) |
+| WC5 | partly fixed | [deployment-on-real-disks](deployment-on-real-disks.md); left: only the syncs are a test |
 | LH1 | open, and traced | [deployment-on-real-disks](deployment-on-real-disks.md): an overload recovers with equal stores |

@@ -51,3 +51,11 @@ The bug of `restore_writes_unused_store` was still a known issue on 3cb40b1b; `r
 
 1. The first port of `delayed_release_ends_later_lockout` gave its second lockout on the command line, which needs no account. It then passed on 262807e too, presumably because that command's datagrams push the delayed ones out of the replay window.
 2. `restore_writes_unused_store` seemed to lose a spill after the restore. Its second spill came 15 minutes after the boot, at a level of 0.3 m, so it was rightly unknown.
+
+## After the fixes of the bug round
+
+A tester ran the 226 scripts on 210266ca, with their files in memory. 199 passed at once, five on a rerun under less load, and five after [a second port](second-port-of-the-reproducers.patch). Twelve were open bugs, and five need old programs.
+
+Two of the ported scripts now set `design_storm_mm_per_h = 0`, since safe depths leave their tanks to the model. One expects the opposite of before, because a deployment now counts any flow. No port was seen to fail on the commit that had its bug.
+
+217 of them ran again 24 commits later. `plc_boot_counter_repeats_epoch` failed in 1 of 21 runs, with 465 L not booked but distinct epochs. Its set-up does not wait for the meter's first reading, which may explain that; it was not traced.

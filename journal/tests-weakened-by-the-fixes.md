@@ -48,3 +48,14 @@ The mock PLC of the scripts for SF3 and SF6 reads 0.1 m downstream, which is now
 
 No difference is above 1.3 standard errors. Each new bound is about three standard errors above the old programs' mean.
 A second reader agreed that the old tests were wrong, but found that a mean hides one bad run. So each run is bounded too, by 2,150, 200 and 6.
+
+## Tests that the third round of fixes changed
+
+Four testers compared each changed test with its old version. These are the ones that they did not find as strict.
+
+| test | change |
+| --- | --- |
+| `P4TheLocalRuleReleasesTheShare/Weir` | With a true gauge the bound fell from 85% to 60% of the share, because the old one [contradicts P4](open-gate-before-a-storm.md). That hid YK5. |
+| `restart_in_partition_hides_missing_levels.py` | It required the phase `catching_up`. Its replacements accept the alarm `missing_history`, and none combines a partition with a restart. |
+| `test_real_processes_keep_every_promise` | Two of its four rules on liveness now always bind, and the other two never. Before, one missed deadline dropped all four. |
+| four scripts on `replay`, levels and a cut-off page | Their replacements use a simulated store or one process, in place of live programs. |
