@@ -13,3 +13,20 @@ Clearing it in the historian at the return was rejected, by reasoning: the same 
 
 **Test.** `AlarmsTest.AReplicaThatFailedInItsGatewaysOutageIsNoAlarmUnlessItStaysFailed`.
 Each new test was seen to fail with the fix undone. The tester's script exits 0 with it.
+
+## A later outage erased a returned alarm (YR5)
+
+**Found by** a tester, as a regression of this fix. An unacknowledged `replica_failed` left the list when its gateway returned from an outage 500 s later.
+
+**Cause.** Any return after the alarm's end explained it. **Fix.** The outage must have begun before that end.
+
+**Cost.** Only the last outage is stored, so an alarm that an earlier one explained is listed as returned after the next. It does not page.
+
+**Test.** `ReturnedAlarms.ALaterOutageOfItsGatewayKeepsAReturnedReplicaAlarm`, seen to fail without the fix. The tester's script exits 0.
+
+## Open: a dead backhaul at rest (YR6)
+
+**Found by** a tester. At rest, a backhaul that is down for 700 s pages `replica_failed` and not `down`: the replica's timeout is 4 minutes, and a gateway at rest is missed after up to 19.
+Hiding the alarm was rejected, by reasoning: it is then the only page. A fix would poll a gateway as soon as its replica is silent, with `ReportMonitor::expedite_poll`. That changes the traffic of fault runs, needs a sweep, and has not been tried.
+
+**Test.** `ExpectedFailure.ADeadBackhaulAtRestIsNoReplicaFailure`.

@@ -12,3 +12,13 @@
 
 **Test.** `SpillWitness.ATotalIsNotExactWhileOnlyStatusesArrive`.
 Each new test was seen to fail with the fix undone. The tester's script exits 0 with it.
+
+## A corrected clock left a healthy outfall unknown (YR4)
+
+**Found by** a tester, as a regression of this fix; `plc_failure` had it before. After the historian's clock was set back by 2 hours, an outfall with a cleared `log_failure` stayed unknown.
+
+**Cause.** The total awaited a reading after the alarm's start, which a step leaves in the future.
+
+**Fix.** The earlier of the start and the end counts. **Cost.** Such a total awaits a reading after the alarm's end.
+
+**Test.** `SpillWitness.AClearedAlarmWithAStartInTheFutureAwaitsOnlyAReadingAfterItsEnd`, seen to fail without the fix. The tester's script exits 0, also with `--plc`.

@@ -76,14 +76,23 @@ groups:
             or timestamp(stormmesh_shelved_alarm{alarm=~"spill|flood"})
             or timestamp(ALERTS{alertname="StormmeshMissedAlarm"} offset 2m))
 
-      # The 10 s cover the age of the state that a scrape gets.
+      # An age falls if the historian's clock is set back, so an occurrence that a scrape has shown is kept by its
+      # start. The 10 s cover the age of the state that a scrape gets.
+      - record: instance:stormmesh_returned_alarm_start_seconds:scraped
+        expr: >
+          stormmesh_returned_alarm_start_seconds and (
+            timestamp(stormmesh_returned_alarm_age_seconds) - stormmesh_returned_alarm_age_seconds - 10
+            <= on (job, alarm, site) group_left max_over_time(job:stormmesh_raised_alarm:timestamp[3d]))
+
+      # It repeats that comparison, since a scrape may arrive between the two rules.
       - alert: StormmeshMissedAlarm
         expr: >
-          max without (instance) (stormmesh_returned_alarm_age_seconds)
-          unless on (job, alarm, site) (
-            max by (job, alarm, site) (
-              timestamp(stormmesh_returned_alarm_age_seconds) - stormmesh_returned_alarm_age_seconds) - 10
-            <= max_over_time(job:stormmesh_raised_alarm:timestamp[3d]))
+          max without (instance) (
+            stormmesh_returned_alarm_age_seconds
+            unless (stormmesh_returned_alarm_start_seconds
+                    == last_over_time(instance:stormmesh_returned_alarm_start_seconds:scraped[3d]))
+            unless (timestamp(stormmesh_returned_alarm_age_seconds) - stormmesh_returned_alarm_age_seconds - 10
+                    <= on (job, alarm, site) group_left max_over_time(job:stormmesh_raised_alarm:timestamp[3d])))
         labels: {priority: high}
         annotations:
           summary: >-

@@ -94,6 +94,19 @@ TEST_F(SpillWitness, ATotalIsNotExactWhileOnlyStatusesArrive) {
   EXPECT_FALSE(read_total(AlarmCode::kSpill, 600'000).awaits_backlog);
 }
 
+TEST_F(SpillWitness, AClearedAlarmWithAStartInTheFutureAwaitsOnlyAReadingAfterItsEnd) {
+  run_boot(make_steps({{0, kInitialLitres}}), 1000);
+  for (const char* alarm : {"log_failure", "plc_failure"}) {
+    for (const int64_t cleared_ms : {600'000, 1'200'000}) {
+      SiteStatus status;
+      status.cleared_alarms = {{alarm, 7'700'000, cleared_ms}};
+      const std::vector<SpillTotal> totals = list_spill_totals(
+          {{"R2", {}, {{"CSO", true}}}}, std::array{std::vector{ledger}}, {&status, 1}, 1'500'000);
+      EXPECT_EQ(totals.at(0).is_current(), cleared_ms == 600'000) << alarm;
+    }
+  }
+}
+
 TEST_F(SpillWitness, AMissingLevelThatEndsWithARestartIsUnknown) {
   const Script count = make_steps({{0, kInitialLitres}});
   depth_script = make_steps({{0, 1}, {930, NAN}, {2380, 1}});

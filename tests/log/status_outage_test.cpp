@@ -78,14 +78,15 @@ TEST(StatusOutage, ACrashInDryWeatherShowsWithinEightMinutes) {
   }
 }
 
-TEST(StatusOutage, P3ATotalIsNotExactUntilTheVolumeOfARadioOutageHasArrived) {
+// The outage has a spill and a pause of `phase_duration_s` each.
+void check_totals_after_radio_outage(int phase_duration_s) {
   TestNetwork network(make_chain_plan(4));
   network.run_for(3600);
   network.sites[2].is_cut_off = true;
   network.run_for(600);
   for (const int64_t spill_ml : {1000, 0}) {
     network.sites[2].spill_ml = network.sites[3].spill_ml = spill_ml;
-    network.run_for(200);
+    network.run_for(phase_duration_s);
   }
   network.sites[2].is_cut_off = false;
   std::array<bool, 4> are_exact{};
@@ -102,6 +103,34 @@ TEST(StatusOutage, P3ATotalIsNotExactUntilTheVolumeOfARadioOutageHasArrived) {
     }
   }
   EXPECT_THAT(are_exact, testing::Each(true));
+}
+
+TEST(StatusOutage, P3ATotalIsNotExactUntilTheVolumeOfARadioOutageHasArrived) {
+  check_totals_after_radio_outage(200);
+}
+
+TEST(StatusOutage, P3ATotalIsNotExactUntilTheVolumeOfALongRadioOutageHasArrived) {
+  check_totals_after_radio_outage(1800);
+}
+
+// The dashboard shows `replica_failed` unless the gateway's outage has been detected.
+TEST(ExpectedFailure, ADeadBackhaulAtRestIsNoReplicaFailure) {
+  TestNetwork network(make_chain_plan(4));
+  network.run_for(1800);
+  for (TestSite& site : network.sites) {
+    site.uplink->set_resting(true);
+  }
+  network.run_for(1820);
+  network.site_without_backhaul = 0;
+  bool has_false_alarm = false;
+  for (int elapsed_s = 0; elapsed_s < 700; elapsed_s += 20) {
+    network.run_for(20);
+    const bool is_reachable = read_status(network, 0).reachability == Reachability::kReachable;
+    for (const StoreAlarm& alarm : HistorianReader(network.get_database_path()).read_store_alarms()) {
+      has_false_alarm |= is_reachable && alarm.kind == StoreAlarmKind::kReplicaFailed && !alarm.cleared_ms;
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_false_alarm), "has_false_alarm");
 }
 
 TEST(ExpectedFailure, ACrashAtRestShowsWithinEightMinutes) {

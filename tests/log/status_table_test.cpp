@@ -84,6 +84,24 @@ TEST_P(StatusTableTest, NoAlarmEndsInTheFutureAfterTheHistoriansClockIsSetBack) 
                                                                               testing::Le(1000 * now_s)))));
 }
 
+TEST_P(StatusTableTest, TheFirstStatusCorrectsTheAlarmsOfALogThatArrivedBeforeIt) {
+  const auto add_alarm_record = [&](AlarmCode code, int64_t age_s, bool is_raised) {
+    table->add_record(1000 * now_s, kSite,
+                      {.time_ms = 1000 * (now_s - age_s + GetParam()),
+                       .kind = RecordKind::kAlarm,
+                       .detail = static_cast<uint8_t>(code),
+                       .amount = is_raised ? 1 : 0});
+  };
+  add_alarm_record(AlarmCode::kSuspectSensor, 900, true);
+  add_alarm_record(AlarmCode::kSuspectSensor, 800, false);
+  add_alarm_record(AlarmCode::kHighLevel, 700, true);
+  add_status(kSite, GetParam(), 200, 1, kHighLevel);
+  const SiteStatus status = read_status();
+  EXPECT_THAT(status.cleared_alarms, testing::ElementsAre(testing::FieldsAre(
+                                         "suspect_sensor", 1000 * (now_s - 900), 1000 * (now_s - 800))));
+  EXPECT_EQ(status.logged_start_ms[static_cast<size_t>(AlarmCode::kHighLevel)], 1000 * (now_s - 700));
+}
+
 TEST_P(StatusTableTest, AStatusOfAnUnseenEpochHoldsOnlyUntilTheNext) {
   add_status(kSite, 0, 200, 2);
   add_status(kSite, GetParam(), 100);

@@ -91,7 +91,11 @@ def test_a_spill_that_begins_and_ends_while_the_historian_is_down_pages(running_
     pilot.start_program("historian")
     wait_until(lambda: pilot.query("SELECT 1 FROM records WHERE reason = 'stop'"))
     start_watch(pilot)
-    assert pager.wait_for_alert("firing", alarm="spill", site="R2")["labels"]["outfall"] == "CSO_R2"
+    pager.wait_for_alert("firing", alertname="StormmeshMissedAlarm", alarm="spill", site="R2")
+    # Alertmanager repeats an alert with the same start.
+    pages = {(alert["labels"]["alertname"], alert["labels"]["outfall"], alert["startsAt"])
+             for alert in pager.list_alerts("firing", alarm="spill")}
+    assert [page[:2] for page in pages] == [("StormmeshMissedAlarm", "CSO_R2")]
 
 
 def test_a_dead_gateway_is_one_alert_that_outlasts_a_dead_historian_and_a_dead_watch(running_pilot, pager):

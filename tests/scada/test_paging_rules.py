@@ -98,6 +98,16 @@ def test_a_spill_that_another_watch_has_shown_does_not_page_again(tmp_path: Path
     assert_alerts(tmp_path, series, "StormmeshMissedAlarm", high="--------")
 
 
+@pytest.mark.parametrize("starts, expected", [("---2222222", "----------"), ("---2226666", "------11--")])
+def test_a_falling_age_pages_only_for_another_spill(tmp_path: Path, starts: str, expected: str) -> None:
+    """With the same start, the historian's clock has been set back."""
+    raised, age = make_returned_spill("--1-------", 2, 3)
+    start = make_series("stormmesh_returned_alarm_start_seconds", starts, alarm="spill", site="R2",
+                        outfall="CSO")
+    assert_alerts(tmp_path, [raised, age | {"values": "_ _ _ 60 120 180 60 120 180 240"}, start],
+                  "StormmeshMissedAlarm", high=expected)
+
+
 def test_a_rising_priority_adds_an_alert_and_resolves_none(tmp_path: Path) -> None:
     assert_alerts(tmp_path, make_target("111111") + make_alarm("11111-", medium="11--1-", high="--11--"),
                   medium="11111-", high="--111-")

@@ -57,8 +57,47 @@ int64_t find_last_reading_ms(std::span<const TotaliserId> totalisers,
   return last_ms;
 }
 
+// The boot in which `totaliser` has its first reading from `from_ms` on, or null.
+const BootDates* find_first_reading_boot(TotaliserId totaliser, int64_t from_ms, int64_t last_ms,
+                                         RecordDates& dates) {
+  std::optional<uint32_t> epoch;
+  // The reading usually follows within seconds, and the log may continue for years.
+  for (int64_t duration_ms = kIdleReadingPeriodMs; !epoch && from_ms <= last_ms; duration_ms *= 2) {
+    dates.scan_records(totaliser.site, RecordKind::kOverflow, {from_ms, from_ms + duration_ms},
+                       [&](const StoredRecord& stored, int64_t /*lead_ms*/) {
+                         if (!epoch && stored.record.asset == totaliser.index) {
+                           epoch = stored.record.key.epoch;
+                         }
+                       });
+    from_ms += duration_ms;
+  }
+  const std::span<const BootDates> boots = dates.read_boots(totaliser.site);
+  const auto boot = std::ranges::find(boots, epoch.value_or(0), &BootDates::epoch);
+  return boot == boots.end() ? nullptr : &*boot;
+}
+
+// A site takes a name at a boot, so a name whose last reading is at `read_ms` lasts until the boot with the
+// first reading of one of `later_names`. Before that reading, the site's latest boot stands in for it.
+int64_t find_name_end_ms(int64_t read_ms, std::span<const MeterName> later_names,
+                         std::span<const std::vector<MeterLedger>> ledgers, RecordDates& dates) {
+  int64_t end_ms = INT64_MAX;
+  for (const MeterName& name : later_names) {
+    for (const TotaliserId& totaliser : name.totalisers) {
+      const int64_t last_ms = find_last_reading_ms({&totaliser, 1}, ledgers, dates);
+      if (const BootDates* boot = find_first_reading_boot(totaliser, read_ms, last_ms, dates)) {
+        end_ms = std::min(end_ms, boot->get_start_ms());
+      }
+    }
+  }
+  const std::span<const BootDates> boots = dates.read_boots(later_names.back().totalisers.back().site);
+  if (end_ms == INT64_MAX && !boots.empty() && boots.back().get_start_ms() > read_ms) {
+    end_ms = boots.back().get_start_ms();
+  }
+  return std::max(read_ms, end_ms);
+}
+
 // Replaces the parts of `meter` with consecutive ones that each read its whole history, so that a 12/24 block
-// continues across a rename. A name lasts until its last reading.
+// continues across a rename. A name without a reading has no part, unless it is the last.
 void join_names(const RenamedMeter& meter, std::span<const std::vector<MeterLedger>> ledgers,
                 RecordDates& dates, std::vector<OutfallPart>& parts) {
   std::vector<OutfallPart> joined_parts;
@@ -85,10 +124,12 @@ void join_names(const RenamedMeter& meter, std::span<const std::vector<MeterLedg
   });
   int64_t start_ms = INT64_MIN;
   for (size_t index = 0; index < meter.size(); ++index) {
-    const int64_t end_ms =
-        index + 1 == meter.size()
-            ? INT64_MAX
-            : std::max(start_ms, find_last_reading_ms(meter[index].totalisers, ledgers, dates));
+    const int64_t read_ms = find_last_reading_ms(meter[index].totalisers, ledgers, dates);
+    const std::span<const MeterName> later_names = std::span(meter).subspan(index + 1);
+    const int64_t end_ms = later_names.empty() ? INT64_MAX
+                           : read_ms == INT64_MIN
+                               ? start_ms
+                               : std::max(start_ms, find_name_end_ms(read_ms, later_names, ledgers, dates));
     const TimeRange period = joined_parts[index].period;
     if (const TimeRange part{period.clamp_ms(start_ms), period.clamp_ms(end_ms)}; part.from_ms < part.to_ms) {
       parts.push_back({joined_parts[index].name, joined, part});

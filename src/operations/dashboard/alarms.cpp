@@ -274,15 +274,27 @@ void set_returned_state(Alarm& alarm, const LiveState& state) {
   }
 }
 
+// Whether the gateway is unreachable, or its last outage began before `cleared_ms` and ended less than
+// kReplicaRecoveryMs before it. `cleared_ms` is empty while the alarm is active.
+bool explains_replica_failure(const SiteStatus& gateway, std::optional<int64_t> cleared_ms, int64_t now_ms) {
+  std::optional<int64_t> outage_start_ms = gateway.returned_ms;
+  for (const ClearedAlarm& cleared : gateway.cleared_alarms) {
+    if ((cleared.alarm == "down" || cleared.alarm == "silent") && cleared.cleared_ms == gateway.returned_ms) {
+      outage_start_ms = cleared.raised_ms;
+    }
+  }
+  return find_outage_name(gateway) ||
+         (gateway.returned_ms > cleared_ms.value_or(now_ms) - kReplicaRecoveryMs &&
+          outage_start_ms <= cleared_ms.value_or(INT64_MAX));
+}
+
 // These share no cause, so each is an alarm by itself.
 void append_store_alarms(const LiveState& state, const ActionIndex& actions, std::vector<Alarm>& alarms) {
   for (const auto& [kind, site, raised_ms, cleared_ms] : state.store_alarms) {
     const AlarmOccurrence occurrence{std::string(get_store_alarm_name(kind)), site, raised_ms};
     // The gateway's own alarm says more.
-    const bool is_explained =
-        kind == StoreAlarmKind::kReplicaFailed &&
-        (find_outage_name(state.statuses.at(site)) ||
-         state.statuses[site].returned_ms > cleared_ms.value_or(state.time_ms) - kReplicaRecoveryMs);
+    const bool is_explained = kind == StoreAlarmKind::kReplicaFailed &&
+                              explains_replica_failure(state.statuses.at(site), cleared_ms, state.time_ms);
     if (is_explained || (cleared_ms && actions.covers(occurrence)) ||
         actions.find_action(AlarmActionKind::kShelve, occurrence) != nullptr) {
       continue;

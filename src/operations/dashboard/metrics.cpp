@@ -160,6 +160,13 @@ std::optional<size_t> find_returned_age_s(const Alarm& alarm, const AlarmOccurre
       get_alarm_priority(occurrence.alarm) != AlarmPriority::kHigh || state.clock_speed <= 0) {
     return std::nullopt;
   }
+  // The site's first status corrects the dates of its log for its clock.
+  if (const SiteStatus* status =
+          occurrence.site < state.statuses.size() ? &state.statuses[occurrence.site] : nullptr;
+      status != nullptr && status->catch_up_stage == CatchUpStage::kUnknown &&
+      status->reachability == Reachability::kReachable) {
+    return std::nullopt;
+  }
   const double age_s = static_cast<double>(state.time_ms - occurrence.raised_ms) / 1000 / state.clock_speed;
   return age_s >= 0 && age_s < kMaxAgeS ? std::optional(static_cast<size_t>(age_s)) : std::nullopt;
 }
@@ -179,6 +186,7 @@ std::string format_alarm_metrics(const LiveState& state, const City& city) {
   Series shelved;
   Series spill_starts_s;
   Series returned_ages_s;
+  Series returned_starts_s;
   const auto add_raised_alarm = [&](std::string_view alarm, SiteIndex site) {
     for (const std::string& outfall : list_outfall_labels(alarm, site, outfalls, city).raised) {
       raised[format_outfall_labels(alarm, site, outfall)] = 1;
@@ -193,6 +201,8 @@ std::string format_alarm_metrics(const LiveState& state, const City& city) {
       } else if (const std::optional<size_t> age_s = find_returned_age_s(alarm, occurrence, state)) {
         const std::string outfall = list_outfall_labels(name, site, outfalls, city).raised.back();
         returned_ages_s[format_outfall_labels(name, site, outfall)] = *age_s;
+        returned_starts_s[format_outfall_labels(name, site, outfall)] =
+            std::max<int64_t>(0, raised_ms) / 1000;
       } else if (alarm.is_active() && !predates_boot(occurrence, state)) {
         add_raised_alarm(name, site);
         if (name == std::string_view(get_alarm_name(AlarmCode::kSpill))) {
@@ -223,6 +233,8 @@ std::string format_alarm_metrics(const LiveState& state, const City& city) {
          format_series("returned_alarm_age_seconds",
                        "The time since the start of each spill or flood that has ended unacknowledged.",
                        returned_ages_s) +
+         format_series("returned_alarm_start_seconds",
+                       "That start, which a step of the clock does not change.", returned_starts_s) +
          format_series("site_reporting", "Whether the historian has a current status of the site.",
                        reporting);
 }

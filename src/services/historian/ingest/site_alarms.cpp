@@ -6,6 +6,7 @@
 #include "core/protocol/meter_config.h"
 #include "core/protocol/status_frame.h"
 #include "services/historian/meters/interval.h"
+#include "services/historian/store/clock_step_table.h"
 
 namespace stormmesh {
 namespace {
@@ -169,6 +170,27 @@ void LoggedAlarms::end_occurrence(AlarmCode code, int64_t time_ms, StatusRow& ro
   occurrences_[index] = {.previous_end_ms = time_ms};
   if (row.alarm_raised_ms[index].value_or(INT64_MAX) > time_ms) {
     add_late_alarm(row, {get_alarm_name(code), *start_ms, time_ms});
+  }
+}
+
+void UnmeasuredAlarms::correct_dates(int64_t lead_ms, StatusRow& row) const {
+  const auto correct_date = [&](int64_t date_ms) { return std::max<int64_t>(0, date_ms - lead_ms); };
+  // An uncorrected date is the site's own, or the time of its arrival if that is earlier.
+  const auto is_uncorrected = [&](int64_t time_ms, int64_t date_ms) {
+    return time_ms >= correct_date(date_ms) + kMinClockStepMs && time_ms <= date_ms;
+  };
+  for (const auto& [alarm, raised_ms, cleared_ms] : site_dated_row_.cleared_alarms) {
+    const auto last = std::ranges::find(row.cleared_alarms, alarm, &ClearedAlarm::alarm);
+    if (last != row.cleared_alarms.end() && is_uncorrected(last->raised_ms, raised_ms)) {
+      *last = {alarm, correct_date(raised_ms), correct_date(cleared_ms)};
+    }
+  }
+  for (size_t code = 0; code < kAlarmCodeCount; ++code) {
+    const std::optional<int64_t> date_ms = site_dated_row_.logged_start_ms[code];
+    std::optional<int64_t>& start_ms = row.logged_start_ms[code];
+    if (date_ms && start_ms && is_uncorrected(*start_ms, *date_ms)) {
+      start_ms = correct_date(*date_ms);
+    }
   }
 }
 

@@ -54,4 +54,20 @@ class LoggedAlarms {
   std::optional<int64_t> level_spill_start_ms_;  // Of the last level reading that was not over the crest.
 };
 
+// A log may arrive before any status has measured its site's clock, as from a replica. Its alarms then get
+// dates that are too late if that clock is ahead.
+class UnmeasuredAlarms {
+ public:
+  // For each record that LoggedAlarms gets before the measurement.
+  void add_record(const Record& record, const CatalogueSite& site) {
+    alarms_.add_record(record, record.time_ms, site, site_dated_row_);
+  }
+  // Corrects the occurrences of `row` that those records have dated. The clock is ahead by `lead_ms`.
+  void correct_dates(int64_t lead_ms, StatusRow& row) const;
+
+ private:
+  LoggedAlarms alarms_;
+  StatusRow site_dated_row_;
+};
+
 }  // namespace stormmesh

@@ -15,11 +15,14 @@
 namespace stormmesh {
 namespace {
 
-// Of the last occurrence, whether or not it has cleared.
+// Of the last occurrence, whether or not it has cleared. A start after its end is from a clock that has
+// since been set back, and the end stands in for it.
 std::optional<int64_t> find_raised_ms(const SiteStatus& status, AlarmCode code) {
   const auto cleared = std::ranges::find(status.cleared_alarms, get_alarm_name(code), &ClearedAlarm::alarm);
   return std::max(status.alarm_raised_ms[static_cast<size_t>(code)],
-                  cleared != status.cleared_alarms.end() ? std::optional(cleared->raised_ms) : std::nullopt);
+                  cleared != status.cleared_alarms.end()
+                      ? std::optional(std::min(cleared->raised_ms, cleared->cleared_ms))
+                      : std::nullopt);
 }
 
 // A status ends an outage before the reading arrives that has the outage's volume.

@@ -215,6 +215,10 @@ void StatusTable::add_status(const ReceivedEntry& received, const Status& status
                   status.progress->historian_boot != 0 ? boot_ms_ : 0, received.earliest_ms.value_or(0)}));
   }
   const int64_t sampled_ms = state.timeline.correct_date_ms(received.time_ms, received.entry.time_ms);
+  if (status.progress && state.unmeasured_alarms) {
+    state.unmeasured_alarms->correct_dates(received.entry.time_ms - sampled_ms, edit_row(site));
+    state.unmeasured_alarms.reset();
+  }
   const AlarmBits alarm_bits = status.condition.alarm_bits;
   const bool has_readings = (alarm_bits & get_alarm_bit(AlarmCode::kPlcFailure)) == 0;
   if (has_readings) {
@@ -300,6 +304,9 @@ void StatusTable::add_record(int64_t now_ms, SiteIndex site, const Record& recor
   SiteState& state = sites_[site];
   state.logged_alarms.add_record(record, state.timeline.correct_date_ms(now_ms, record.time_ms),
                                  catalogue_[site], edit_row(site));
+  if (state.unmeasured_alarms) {
+    state.unmeasured_alarms->add_record(record, catalogue_[site]);
+  }
 }
 
 void StatusTable::add_meter_step(int64_t now_ms, SiteIndex site, int64_t time_ms) {

@@ -69,6 +69,8 @@ class StatusTable {
     SiteTimeline timeline;
     ReportedAlarms reported_alarms;
     LoggedAlarms logged_alarms;
+    // Empty once a status with an epoch has measured the site's clock.
+    std::optional<UnmeasuredAlarms> unmeasured_alarms = UnmeasuredAlarms();
     // Of the row's status, by SiteTimeline::estimate_arrival_ms. Empty if it is of an earlier boot.
     std::optional<int64_t> arrival_ms;
     std::optional<int64_t> expected_since_ms;  // The start of the timeout of its next status.
