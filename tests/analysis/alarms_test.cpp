@@ -63,6 +63,8 @@ TEST_F(AlarmsTest, AReplicaThatFailedInItsGatewaysOutageIsNoAlarmUnlessItStaysFa
   EXPECT_THAT(list_states(), ElementsAre(AlarmState::kUnacknowledged));
   state_.store_alarms[0].cleared_ms = 1'140'000;
   EXPECT_THAT(list_states(), IsEmpty());
+  state_.store_alarms[0].cleared_ms = 1'440'000;
+  EXPECT_THAT(list_states(), ElementsAre(AlarmState::kReturned));
 }
 
 TEST_F(AlarmsTest, ADeadTrunkIsOneAlarmWithItsConsequences) {
