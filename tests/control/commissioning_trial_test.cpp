@@ -541,6 +541,24 @@ TEST(CommissioningTrial, AnOutageAtTheModelsStartLowersNoShare) {
             expected_mlps);
 }
 
+TEST(CommissioningTrial, AShortScheduledBoostRaisesNoShare) {
+  const auto compute_share_mlps = [](const std::string& condition, const std::string& setting) {
+    const std::string sections = "[CONTROLS]\nRULE Boost\nIF SIMULATION " + condition +
+                                 "\nTHEN ORIFICE Throttle SETTING = " + setting +
+                                 "\nELSE ORIFICE Throttle SETTING = 0.5\n"
+                                 "[ORIFICES]\nThrottle Inlet Plant SIDE 0 0.6";
+    return commission_city(make_city({{"Throttle Inlet Plant 100 0.013 0 0 0 0.2\n[ORIFICES]", sections},
+                                      {"Throttle CIRCULAR 1 0", "Throttle RECT_CLOSED 0.25 0.25"}}))
+        .sites[kTank]
+        .share_mlps;
+  };
+  const uint32_t expected_mlps = compute_share_mlps("TIME > 0", "0.5");
+  for (const char* condition : {"CLOCKTIME >= 23:00\nAND SIMULATION CLOCKTIME < 23:10", "CLOCKTIME >= 23:30",
+                                "TIME > 1\nAND SIMULATION TIME < 25"}) {
+    EXPECT_EQ(compute_share_mlps(condition, "1"), expected_mlps) << condition;
+  }
+}
+
 TEST(OutletGauge, DetectsNoDriftWhereWaterStandsInDryWeather) {
   EXPECT_TRUE(commission_reach(kWell, {kAddStation, kAddStationSite}).can_detect_drift);
   EXPECT_FALSE(commission_reach(kWell, {kAddStation, kAddStationSite, {"400 0.013 0 0", "400 0.013 0 3"}})

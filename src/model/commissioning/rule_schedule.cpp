@@ -16,6 +16,8 @@ constexpr double kDayS = 86'400;
 constexpr double kHorizonS = 7 * kDayS;
 // Each state costs one trial run.
 constexpr size_t kMaxStateCount = 4;
+// A state that lasts under a third of the schedule's period, such as a flush, is not the network's capacity.
+constexpr double kMinPeriodFraction = 1.0 / 3;
 // The clock of a state is this soon after its event, since only the first day's clock times are events.
 constexpr int64_t kMaxOffsetMs = 600'000;
 
@@ -38,6 +40,7 @@ std::vector<int64_t> list_event_times_ms(const Model& model) {
       } else if (condition.left.attribute == RuleAttribute::kClockTime) {
         add_time(std::fmod(condition.value - start.second_of_day + kDayS, kDayS));
         add_time(std::fmod(kDayS - start.second_of_day, kDayS));
+        add_time(kDayS);
       } else if (condition.left.attribute == RuleAttribute::kDate) {
         const double day_s =
             (condition.value - static_cast<double>(start.day_number)) * kDayS - start.second_of_day;
@@ -56,6 +59,14 @@ std::vector<int64_t> list_event_times_ms(const Model& model) {
   return {times_ms.begin(), times_ms.end()};
 }
 
+bool is_schedule_daily(const Model& model) {
+  return std::ranges::any_of(model.rules, [](const ControlRule& rule) {
+    return std::ranges::any_of(rule.conditions, [](const RuleCondition& condition) {
+      return condition.left.attribute == RuleAttribute::kClockTime;
+    });
+  });
+}
+
 }  // namespace
 
 std::vector<std::vector<int64_t>> list_schedule_states(const Model& model) {
@@ -63,8 +74,11 @@ std::vector<std::vector<int64_t>> list_schedule_states(const Model& model) {
   // A state lasts from the event with its index until the next. State 0 is that of the model's start.
   std::vector<size_t> indices(times_ms.size() - 2);
   std::iota(indices.begin(), indices.end(), 1);
-  std::ranges::stable_sort(indices, std::greater(),
-                           [&](size_t index) { return times_ms[index + 1] - times_ms[index]; });
+  const auto get_duration_ms = [&](size_t index) { return times_ms[index + 1] - times_ms[index]; };
+  const int64_t min_duration_ms =
+      std::llround(1000 * kMinPeriodFraction * (is_schedule_daily(model) ? kDayS : kHorizonS));
+  std::erase_if(indices, [&](size_t index) { return get_duration_ms(index) < min_duration_ms; });
+  std::ranges::stable_sort(indices, std::greater(), get_duration_ms);
   indices.resize(std::min(indices.size(), kMaxStateCount));
   std::ranges::sort(indices);
 
@@ -72,7 +86,7 @@ std::vector<std::vector<int64_t>> list_schedule_states(const Model& model) {
   for (const size_t last_index : indices) {
     std::vector<int64_t>& clocks_ms = states.emplace_back();
     for (size_t index = 0; index <= last_index; ++index) {
-      const int64_t offset_ms = std::min((times_ms[index + 1] - times_ms[index]) / 2, kMaxOffsetMs);
+      const int64_t offset_ms = std::min(get_duration_ms(index) / 2, kMaxOffsetMs);
       clocks_ms.insert(clocks_ms.end(), {times_ms[index], times_ms[index] + offset_ms});
     }
   }
