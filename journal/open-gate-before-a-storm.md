@@ -1,6 +1,6 @@
 # Gauge errors hid a gate's flow outside a declared storm (PF2, PF4, PF7, PF8)
 
-**Status.** Fixed, except for [two cases](#open) of an open gate.
+**Status.** Fixed, except for [two cases](#open) of an open gate, and [a wide weir that is cut off](cut-off-weir-never-drains.md).
 
 **Found by** `FaultSearch.OffsetsHideTheWholeHeadLossOfAShallowFlow` (seed 93000037), once a change of the statuses had shifted the radio's draws.
 N11's open gate passed 310 to 370 L/s against a share of 190 for 20 minutes. A review had counted about one such seed in 4,000, with each repair removing one corner.

@@ -128,12 +128,24 @@ TEST(GateControl, P4HoldsAtAWeirWhoseGaugeReadsLow) {
   EXPECT_LT(tank.run(kHourS, kShareM3s).mean_outflow_m3s, (1 + kMeteringFraction) * kShareM3s + 0.005F);
 }
 
-TEST(GateControl, AWeirDrainsItsPoolAtAGoalThatAnErrorOfItsGaugeCouldHide) {
+ActuatorConfig make_wide_weir() {
   ActuatorConfig weir = make_gate(RatingKind::kWeir);
   for (float& flow_m3s : weir.rating.table.values) {
     flow_m3s *= 3;
   }
-  TestTank tank({weir});
+  return weir;
+}
+
+TEST(GateControl, KnownBugP4HoldsAtACutOffWideWeirWhoseGaugeReadsLow) {
+  TestTank tank({make_wide_weir()}, {.offset_m = -kMaxGaugeErrorM});
+  tank.depth_m = 2.5F;
+  const double outflow_m3s = tank.run(kHourS, kShareM3s).mean_outflow_m3s;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(outflow_m3s, (1 + kMeteringFraction) * kShareM3s + 0.005F),
+                          "outflow_m3s");
+}
+
+TEST(GateControl, AWeirDrainsItsPoolAtAGoalThatAnErrorOfItsGaugeCouldHide) {
+  TestTank tank({make_wide_weir()});
   tank.depth_m = 1;
   tank.set_downstream_state(0.5F, 0);
   tank.run(2 * kHourS, 0.005F);

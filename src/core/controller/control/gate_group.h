@@ -30,7 +30,7 @@ class GateGroup {
         resolution_m_(std::max(kResolutionNoiseFactor * input.reach.config.sensor_noise_m, kMinResolutionM)),
         has_waiver_(input.plan.holding_m3s < convert_to_m3s(input.reach.config.share_mlps)),
         counts_errors_(has_waiver_ || input.plan.is_storm ||
-                       input.state.depth_m > input.reach.config.reach.dry_depth_m) {
+                       (input.state.depth_m > input.reach.config.reach.dry_depth_m && !is_drain_blocked())) {
     present_m3s_ = is_resting() ? estimate_open_flow_m3s()
                                 : sum_flows_m3s(input.state.depth_m,
                                                 [](const ActuatorReading& gate) { return gate.position; });
@@ -169,6 +169,23 @@ class GateGroup {
     return lowest_index;
   }
 
+  // Whether the worst error of its gauge would keep a weir from draining its pool. That is so where it takes
+  // over half of what the holding leaves above the dry-weather flow, and no grant can raise the holding. See
+  // journal/cut-off-weir-never-drains.md.
+  bool is_drain_blocked() const {
+    const ReachConfig& config = input_.reach.config.reach;
+    if (rating_.kind != RatingKind::kWeir || input_.plan.can_borrow ||
+        !has_low_inflow(config, input_.state)) {
+      return false;
+    }
+    float error_m3s = 0;
+    visit_actuators(gates_, [&](size_t index) {
+      const Rating& rating = input_.reach.config.actuators[index].rating;
+      error_m3s += rating.kind == RatingKind::kWeir ? rating.table.interpolate(kMaxGaugeErrorM) : 0;
+    });
+    return 2 * error_m3s / (1 + kMeteringFraction / 2) > input_.plan.holding_m3s - config.dry_flow_m3s;
+  }
+
   // Each gate has its own tailwater, and loses at least the head that both gauges' errors can hide.
   // P4: a gate that is clear of the water passes the flow at the worst error of its own gauge, and with
   // `counts_errors_` so does a weir or a free outlet. journal/open-gate-before-a-storm.md has the harm of
@@ -219,8 +236,8 @@ class GateGroup {
   float tailwater_m_;
   float resolution_m_;
   bool has_waiver_;  // Another branch may hold a part of the site's share.
-  // False only at the dry-weather depth outside a storm, where the worst errors would close gates on dry
-  // days.
+  // False only outside a storm: at the dry-weather depth, where the worst errors would close gates on dry
+  // days, and with `is_drain_blocked`.
   bool counts_errors_;
   float present_m3s_;
 };

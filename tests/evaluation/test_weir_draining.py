@@ -1,0 +1,41 @@
+"""Tanks behind movable weirs store a shower, and must drain in the dry days after it (HRM4)."""
+from pathlib import Path
+
+import pytest
+
+from small_sewer import Run, Sewer, format_fault
+from test_regression_storms import KNOWN_HARM
+
+DURATION_H = 78
+DRAINED_DEPTH_M = 0.3
+
+
+def run_shower(directory: Path, tank_count: int, width_m: float, dry_flow_m3s: float, fault: str = "") -> Run:
+    sewer = Sewer()
+    sewer.add_catchment("Inlet", 9)
+    for index in range(tank_count):
+        name = f"T{index}"
+        sewer.add_tank(name, 13.5, 4, 600)
+        sewer.add_junction(f"{name}Out", 12, 6)
+        sewer.add_row("WEIRS", f"{name}Weir", name, f"{name}Out", "TRANSVERSE", 0, 1.84)
+        sewer.add_row("XSECTIONS", f"{name}Weir", "RECT_OPEN", 3.6, width_m, 0, 0)
+        sewer.add_conduit(f"{name}Sewer", f"{name}Out", "Inlet", 60, 0.9, outlet_offset_m=0.3)
+        sewer.add_catchment(name, 3, dry_flow_m3s=dry_flow_m3s)
+        sewer.add_site(name, 3.5, f"{name}Weir", "RG" if index == 0 else "")
+    run = Run(sewer.write_scenario(directory, [(0, {}), (30, {"*": 6}), (270, {})], DURATION_H, fault))
+    assert run.list_depths_m("T0", 6 * 3600)[0] > 0.5
+    assert (run.river_spill_m3, run.violations) == (0, [])
+    return run
+
+
+@pytest.mark.parametrize("width_m, dry_flow_m3s", [(2, 0.003), (1, 0.003), (0.6, 0.003), (0.5, 0.02)])
+def test_a_weir_drains_behind_a_dead_controller(tmp_path: Path, width_m: float, dry_flow_m3s: float) -> None:
+    crash = format_fault("crash", 6 * 3600, (DURATION_H - 6) * 3600, ["Inlet"])
+    assert run_shower(tmp_path, 2, width_m, dry_flow_m3s, crash).list_depths_m("T0")[-1] < DRAINED_DEPTH_M
+
+
+@KNOWN_HARM
+def test_many_wide_weirs_drain_into_a_small_plant(tmp_path: Path) -> None:
+    depth_m = run_shower(tmp_path, 4, 2, 0.003).list_depths_m("T0")[-1]
+    if depth_m > DRAINED_DEPTH_M:
+        pytest.fail(f"T0 is {depth_m} m deep after {DURATION_H} h")
