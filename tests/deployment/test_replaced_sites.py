@@ -221,3 +221,43 @@ def test_a_reload_of_an_old_file_lowers_no_retained_version(running_pilot: Pilot
     assert pilot.plcs["N3"].program.test_stamp == stamp
     pilot.apply_scenario()
     assert pilot.read_running_config("N3")["site"]["max_depth_m"] == pytest.approx(2.2)
+
+
+def test_apply_lowers_no_version_after_a_recovery_from_an_old_copy_of_the_directory(pilot: Pilot) -> None:
+    pilot.commission()
+    record_path = pilot.deployment / "deployment.toml"
+    old_record = record_path.read_text()
+    for depth_m in (2.6, 2.5):
+        pilot.edit_sites(r"^I1,,[\d.]+", f"I1,,{depth_m}")
+        pilot.apply_scenario("--offline")
+    previous_version = pilot.read_config("I1")["program"]["version"]
+    assert previous_version > pilot.read_config("historian")["program"]["version"]
+    record_path.write_text(old_record)
+    pilot.edit_sites(r"^I1,,[\d.]+", "I1,,2.4")
+    pilot.apply_scenario("--offline")
+    assert pilot.read_config("I1")["program"]["version"] > previous_version
+
+
+@pytest.mark.parametrize("site", ["I1", "N3"])
+def test_apply_returns_a_site_to_control_whose_withdrawn_file_is_that_of_the_directory(
+        running_pilot: Pilot, site: str) -> None:
+    pilot = running_pilot
+    old_text = pilot.get_machine_path(site).read_text()
+    old_sites_text = (pilot.path / "sites.csv").read_text()
+    pilot.edit_sites(rf"^({site},\w*),[\d.]+", r"\1,2.2")
+    pilot.apply_scenario()
+    wait_until(lambda: pilot.query("SELECT version FROM config_versions JOIN sites USING(site_id) "
+                                   "WHERE name = ?", site))
+    pilot.kill_program(site)
+    for path in (pilot.get_machine_path(site), pilot.get_config_path(site)):
+        path.write_text(old_text)
+    (pilot.path / "sites.csv").write_text(old_sites_text)
+    pilot.start_program(site)
+    pilot.wait_for_log(site, "is withdrawn; run `stormmesh apply`")
+    warning_count = pilot.read_log(site).count("is withdrawn")
+
+    assert f"{site}: a new version" in pilot.apply_scenario()
+    wait_until(lambda: "booted into epoch" in pilot.read_log(site).rpartition("is in force")[2])
+    pilot.plcs[site].wait_for_reads()
+    assert pilot.read_log(site).count("is withdrawn") == warning_count
+    assert "No changes." in pilot.apply_scenario()

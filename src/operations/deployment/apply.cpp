@@ -102,7 +102,7 @@ class ScenarioChange {
           !target.actuators.empty() && !editor_.is_revoked(site)) {
         tasks.push_back(
             make_rollout_task(target.name, editor_.deployment.get_site_path(site), target, target));
-        if (target.needs_reboot_from(installed_[site])) {
+        if (target.needs_reboot_from(installed_[site]) || editor_.withdrawn_sites.contains(site)) {
           changed_sites.insert(site);
         }
       }
@@ -147,6 +147,10 @@ class ScenarioChange {
         continue;
       }
       finish_target(editor_.issuer, installed, record_.version, target);
+      // Only an installed version replaces the one that the site's PLC and the historians retain.
+      if (editor_.withdrawn_sites.contains(target.site.site)) {
+        target.program.version = record_.version;
+      }
       // A site whose removal is reverted still has its log, unlike one on standby.
       const SiteIndex site = target.site.site;
       const bool has_log = site < was_served.size() && was_served[site] && !editor_.has_delivered_log(site);
@@ -292,7 +296,8 @@ class ScenarioChange {
     const auto add_changes = [&](const std::string& name, const auto& installed, const auto& target) {
       const std::vector<std::string> changes =
           describe_changes(installed.list_entries(), target.list_entries());
-      lines.push_back(changes.empty() ? name + ": keys"
+      const bool is_withdrawn = editor_.withdrawn_sites.contains(target.program.id);
+      lines.push_back(changes.empty() ? name + (is_withdrawn ? ": a new version of its file" : ": keys")
                                       : fmt::format("{}:\n  {}", name, fmt::join(changes, "\n  ")));
     };
     for (const ControllerConfig& target : targets_) {

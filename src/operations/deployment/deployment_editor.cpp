@@ -32,7 +32,14 @@ DeploymentEditor::DeploymentEditor(const std::filesystem::path& directory, const
   for (const size_t index : deployment.list_historian_indices()) {
     update_record(deployment.get_record(), deployment.load_historian(index));
   }
-  refuse_outdated_files(make_key_tasks(), deployment.get_record().calendar, options);
+  // A site's file that was copied into an old directory may be later than the record and the historians'
+  // files.
+  DeploymentRecord& record = deployment.get_record();
+  const std::vector<RolloutTask> tasks = make_key_tasks();
+  for (const RolloutTask& task : tasks) {
+    record.version = std::max(record.version, task.known_version);
+  }
+  withdrawn_sites = refuse_outdated_files(tasks, record.calendar, options);
 }
 
 std::vector<bool> DeploymentEditor::list_served_sites() const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -31,6 +32,7 @@ struct DeploymentEditor {
   FileDescriptor lock;
   Deployment deployment;
   KeyIssuer issuer;
+  std::set<SiteIndex> withdrawn_sites;  // See refuse_outdated_files.
 };
 
 // Gives `target` its keys, and the version of `installed` unless they differ in something else.

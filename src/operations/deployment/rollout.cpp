@@ -20,6 +20,8 @@ constexpr Duration kMaxSettlingTime = std::chrono::minutes(30);
 constexpr int64_t kAddressTurnUs = 1'000'000;
 // Programs that need no change get this long to show what they run.
 constexpr int64_t kSurveyTimeoutUs = 1'000'000;
+// Ends ProgramStatus::plc_defect if the PLC or a historian retains a later version than the site runs.
+constexpr std::string_view kWithdrawnDefectSuffix = "is withdrawn; run `stormmesh apply`";
 
 int64_t get_silence_timeout_us(const RolloutOptions& options) { return std::llround(options.wait_s * 1e6); }
 
@@ -312,15 +314,19 @@ std::string splice_keys(std::string_view old_text, std::string_view new_text) {
              : std::string(new_text);
 }
 
-void refuse_outdated_files(std::span<const RolloutTask> tasks, const Calendar& calendar,
-                           const RolloutOptions& options) {
+std::set<SiteIndex> refuse_outdated_files(std::span<const RolloutTask> tasks, const Calendar& calendar,
+                                          const RolloutOptions& options) {
+  std::set<SiteIndex> withdrawn_sites;
   if (options.is_offline) {
-    return;
+    return withdrawn_sites;
   }
   ManagementClient client = make_client(tasks, calendar);
-  const auto check_version = [](const RolloutTask& task, const ProgramStatus& status) {
+  const auto check_version = [&](const RolloutTask& task, const ProgramStatus& status) {
     if (is_outdated(task, status)) {
       throw InputError(describe_outdated_file(task, status));
+    }
+    if (task.installed_digest.is_running(status) && status.plc_defect.ends_with(kWithdrawnDefectSuffix)) {
+      withdrawn_sites.insert(task.link.id);
     }
     return true;
   };
@@ -329,6 +335,7 @@ void refuse_outdated_files(std::span<const RolloutTask> tasks, const Calendar& c
         "No program answers: they are stopped or out of reach, or their keys were rotated from another copy "
         "of this directory.");
   }
+  return withdrawn_sites;
 }
 
 std::vector<std::string> wait_for_uploads(std::span<const RolloutTask> tasks, const Calendar& calendar,

@@ -97,9 +97,9 @@ RolloutTask make_rollout_task(const std::string& name, const std::filesystem::pa
 }
 
 // Asks each program briefly, and changes nothing. Throws InputError if one runs a later version than its task
-// knows.
-void refuse_outdated_files(std::span<const RolloutTask> tasks, const Calendar& calendar,
-                           const RolloutOptions& options);
+// knows. Returns the sites that run their task's file and report its version as withdrawn.
+std::set<SiteIndex> refuse_outdated_files(std::span<const RolloutTask> tasks, const Calendar& calendar,
+                                          const RolloutOptions& options);
 
 // Waits until the historian has all that the sites of `tasks` have logged so far. Returns a line for each
 // site that does not get there.

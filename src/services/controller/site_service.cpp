@@ -282,7 +282,8 @@ class SiteService {
 
   Readiness get_readiness() const {
     Boot& boot = *boot_;
-    if (!boot.node || !boot.observer || boot.observer->get_cycle_count() <= cycle_count_at_change_) {
+    if (needs_reboot_ || !boot.node || !boot.observer ||
+        boot.observer->get_cycle_count() <= cycle_count_at_change_) {
       return Readiness::kStarting;
     }
     if (boot.is_ending) {
