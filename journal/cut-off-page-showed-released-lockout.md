@@ -12,3 +12,9 @@ The 10 s that decide orders would leave no margin for a lost poll in the simulat
 **What is left.** The 15 s. A release through a peer can be acknowledged in about that time, and no timeout can be zero.
 
 **Test.** `OutdatedView.P1ALockoutIsUnverifiedWhileAHistorianWithPeersIsCutOff`. The tester's script, which reads the page 60 s after the release, exits 0. The rule `viewer.lockout_in_force` of `benchmarks/fault_check` allows 15 s in place of 3 minutes (WC7).
+
+## Overrides (YO4)
+
+A tester found that the fix skipped overrides: 60 s after the release, the page listed one as `acknowledged`. The polls and the mark now cover every order that a PLC holds, so the cost above applies to overrides too.
+The mark for a gateway that is missing since a boot stays with lockouts.
+`OutdatedView.AnOverrideIsUnverifiedWhileAHistorianWithPeersIsCutOff` failed without the fix, and the tester's script exits 0 with it.

@@ -39,6 +39,25 @@ TEST_F(OutdatedView, P1ALockoutIsUnverifiedWhileAHistorianWithPeersIsCutOff) {
   EXPECT_FALSE(is_unverified());
 }
 
+TEST_F(OutdatedView, AnOverrideIsUnverifiedWhileAHistorianWithPeersIsCutOff) {
+  network.peer_indices = {1};
+  network.start_historian();
+  ASSERT_TRUE(repeat_order(kOverride, 86'400));
+  network.run_for(1800);
+  const auto is_unverified = [&] {
+    network.historian->commit(network.get_historian_ms());
+    return read_orders().at(0).may_lack_release;
+  };
+  ASSERT_THAT(list_held_ids(), ElementsAre(read_orders().at(0).id));
+  EXPECT_FALSE(is_unverified());
+  network.sites[0].stop();
+  network.run_for(25);
+  EXPECT_TRUE(is_unverified());
+  network.sites[0].boot();
+  network.run_for(600);
+  EXPECT_FALSE(is_unverified());
+}
+
 TEST_F(OutdatedView, TheTimeoutOfAReleaseOfTwoOrdersRunsWithoutAGateway) {
   submit_order(kOverride, 86'400);
   network.run_for(600);

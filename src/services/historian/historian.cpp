@@ -183,7 +183,7 @@ class Historian::Implementation {
         now_ms, [&](SiteIndex site) { return archive.get_log(site).get_last_key(); },
         make_order_view(now_ms));
     has_open_orders = archive.get_orders().has_orders_to_send();
-    has_held_lockouts = archive.get_orders().has_held_lockouts();
+    has_held_orders = archive.get_orders().has_held_orders();
     has_downlink_work =
         has_open_orders || archive.get_receipts().has_work(now_ms) || archive.get_catch_up().is_catching_up();
   }
@@ -510,7 +510,7 @@ class Historian::Implementation {
   std::vector<ReceivedItem> received_items;
   bool has_downlink_work = false;  // As of the last finished commit or order, so that a tick need not wait.
   bool has_open_orders = false;    // Likewise.
-  bool has_held_lockouts = false;  // Likewise.
+  bool has_held_orders = false;    // Likewise.
   bool has_urgent_items = false;   // In `received_items`.
   bool had_contact_at_commit = false;
   int64_t backlog_end_ms = 0;
@@ -607,7 +607,7 @@ void Historian::handle_tick(int64_t now_ms) {
   state.collector.handle_tick(now_ms);
   state.advance_replicas(now_ms);
   state.peers.handle_tick(now_ms);
-  if (state.has_held_lockouts) {
+  if (state.has_held_orders) {
     state.contact.renew_contact(now_ms);  // A peer may release them.
   }
   if (!state.has_downlink_work) {

@@ -157,7 +157,7 @@ void CatchUp::update_stages(OrderQueue& orders) {
     }
     entry = stage == CatchUpStage::kComplete ? sites_.erase(entry) : std::next(entry);
   }
-  orders.mark_unverified_lockouts(std::ranges::any_of(sites_, [&](const auto& entry) {
+  orders.mark_unverified_orders(std::ranges::any_of(sites_, [&](const auto& entry) {
     return catalogue_[entry.first].is_gateway && !peer_copies_.has_order_copies[entry.first];
   }));
 }

@@ -168,23 +168,24 @@ void OrderQueue::retire_outdated_copies(int64_t now_ms, RecordStore& store,
 }
 
 // Every boot may be on an old disk, of which a missing gateway may be the only witness.
-void OrderQueue::mark_unverified_lockouts(bool lacks_gateway) {
+void OrderQueue::mark_unverified_orders(bool lacks_gateway) {
   lacks_gateway_ = lacks_gateway;
-  has_held_lockouts_ = false;
+  has_held_orders_ = false;
   if (!lacks_gateway) {
     name_release_ids_.clear();
   }
   for (auto& [actuator, entry] : actuators_) {
     for (const uint32_t id : entry.get_held_orders().ids) {
       const auto found = entry.orders.find(id);
-      if (found == entry.orders.end() || found->second.action != OrderAction::kLockout) {
+      if (found == entry.orders.end()) {
         continue;
       }
-      StoredOrder& lockout = found->second;
-      has_held_lockouts_ = true;
-      const bool may_lack_release = is_cut_off_ || (lacks_gateway && !is_new(actuator, id));
-      if (std::exchange(lockout.may_lack_release, may_lack_release) != may_lack_release) {
-        save_order(lockout);
+      StoredOrder& order = found->second;
+      has_held_orders_ = true;
+      const bool may_lack_release =
+          is_cut_off_ || (order.action == OrderAction::kLockout && lacks_gateway && !is_new(actuator, id));
+      if (std::exchange(order.may_lack_release, may_lack_release) != may_lack_release) {
+        save_order(order);
       }
     }
   }

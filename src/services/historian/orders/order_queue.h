@@ -60,8 +60,8 @@ class OrderQueue {
   // Of the site's newest reports; see compute_order_digest. Empty if one names an order that is not stored.
   std::optional<uint32_t> compute_digest(SiteIndex site) const;
   bool has_lost_commits() const { return has_lost_commits_; }
-  // As of the last mark_unverified_lockouts.
-  bool has_held_lockouts() const { return has_held_lockouts_; }
+  // As of the last mark_unverified_orders.
+  bool has_held_orders() const { return has_held_orders_; }
   // Whether the site has had orders, and the store has lost commits.
   bool may_have_lost_orders(SiteIndex site) const;
   // Whether the gateways have yet to be asked for the first copy of `order`, or of a part that it awaits.
@@ -111,10 +111,10 @@ class OrderQueue {
   // is stored once its site `is_complete`.
   void retire_outdated_copies(int64_t now_ms, RecordStore& store,
                               const std::function<bool(SiteIndex)>& is_complete);
-  // For the next mark_unverified_lockouts: a peer may have released any lockout.
+  // For the next mark_unverified_orders: a peer may have released any order.
   void set_cut_off(bool is_cut_off) { is_cut_off_ = is_cut_off; }
   // Updates StoredOrder::may_lack_release.
-  void mark_unverified_lockouts(bool lacks_gateway);
+  void mark_unverified_orders(bool lacks_gateway);
 
  private:
   // The site's clock in `epoch` reads at least this boot's plus `offset_ms`.
@@ -202,7 +202,7 @@ class OrderQueue {
   int64_t next_expiry_ms_ = INT64_MAX;
   int64_t next_renewal_ms_ = 0;
   bool is_cut_off_ = false;
-  bool has_held_lockouts_ = false;
+  bool has_held_orders_ = false;
   bool lacks_gateway_ = false;     // This boot has yet to read a gateway's log.
   bool has_lost_commits_ = false;  // The store is known to be older than an earlier boot left it.
 };

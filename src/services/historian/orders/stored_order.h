@@ -96,8 +96,8 @@ struct StoredOrder {
   std::string refusal;        // The cause of kRefused.
   RecordKey start_key;        // Its site's log had reached this key when it was taken.
   uint32_t base_version = 0;  // Of an override: the version of the OrderSet to which alone it is sent.
-  // Lockouts only: a gateway that may hold a copy of its release is missing since the boot, or the historian
-  // has peers and is cut off.
+  // The historian has peers and is cut off. Or, for a lockout, a gateway that may hold a copy of its release
+  // is missing since the boot.
   bool may_lack_release = false;
   // The rest are not in its row; see OrderOutcomes.
   std::optional<OrderEnd> end;
