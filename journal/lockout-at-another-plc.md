@@ -11,8 +11,11 @@ Refusing its samples too was rejected: a renamed site would log nothing until it
 
 **Cost.** A renamed site takes no lockout until `--test-plc`.
 
-**One PLC for two sites.** `commission` and `apply` now refuse two sites with one endpoint, unit and control block, if they share a machine or the PLC is in the network of either (its /16, or /24 for 192.x).
-Refusing every repeated address was rejected: sites with a network each may all use 192.168.0.10. There the stamp decides, since the second test replaces the first site's.
-`test_two_sites_cannot_share_the_control_block_of_one_plc` failed before.
+**One PLC for two sites.** `commission` and `apply` refuse two sites on one machine with one endpoint, unit and control block (`test_two_sites_cannot_share_the_control_block_of_one_plc`, which failed before).
+On different machines the stamp decides, since the second test replaces the first site's.
+
+The first version also refused them if the PLC was in the /16 of either site (/24 for 192.x). A tester saw by reading that no file has a netmask: sites at 10.20.0.x with a local network each, and a PLC at 10.20.1.1 in each, could run no `apply`, although the releases accept them.
+That guess now gives only a warning. Exempting installed sites would still refuse a valid `commission`, and a setting to permit it would be a new feature. The cost is that one routed PLC for two machines is again stopped only by the stamp.
+`test_sites_with_a_network_each_may_have_one_plc_address` failed before. It replaces the step of the other test that required the refusal.
 
 **What is left.** An untested PLC cannot be told from the site's own; see also [stamp-collision](stamp-collision.md). The other PLC's readings are still logged as this site's.

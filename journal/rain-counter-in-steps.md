@@ -12,3 +12,9 @@ Accepting a large step only when it recurs would show each cloudburst a minute l
 
 **Tests.** `RainIntensityTest.SeesACloudburstInTheFirstStep*` and `SamplesThatReadZero*`.
 The new tests of this bug were seen to fail without the fix.
+
+## Steps of up to 2 mm (YK6)
+
+A tester measured a revocation 131 s after the onset of 96 mm/h, against 35 s with a live counter, where the manual said "a minute later". The fix above did not change that time.
+A first step of up to 2 mm (120 mm/h) cannot be told from one tip of a coarse bucket in drizzle, which must revoke nothing, so only the second step shows the rate. The manual was wrong, and now says up to two minutes.
+`RainIntensityTest.SeesALesserCloudburstInTheSecondStep*` holds that bound. It passes on the earlier code too, and the tester's script, which expects the old sentence, still exits 1.

@@ -82,6 +82,15 @@ TEST_F(RainIntensityTest, SeesACloudburstInTheFirstStepOfACounterThatIsRefreshed
   }
 }
 
+// docs/plc.md: a step of up to 2 mm may be one tip of a coarse bucket, so only the second one shows its rate.
+TEST_F(RainIntensityTest, SeesALesserCloudburstInTheSecondStepOfACounterThatIsRefreshedOnceAMinute) {
+  run_rain(3600, 0, 0);
+  depth_um += 1600;
+  run_rain(60, 0, 0);
+  depth_um += 1600;
+  EXPECT_GE(run_rain(5, 0, 0), convert_to_rain_level(60));
+}
+
 TEST_F(RainIntensityTest, SamplesThatReadZeroNeitherHideNorFeignRain) {
   depth_um = 1000;
   run_rain(120, 0, 0);

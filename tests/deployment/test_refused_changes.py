@@ -4,7 +4,9 @@ import shutil
 import socket
 import subprocess
 
-from conftest import HOST, replace_text, run_program, wait_until
+import pytest
+
+from conftest import HOST, Pilot, replace_text, run_program, wait_until
 
 
 def test_an_old_copy_of_the_directory_does_not_undo_a_revocation(running_pilot):
@@ -32,15 +34,17 @@ def test_two_sites_cannot_share_the_control_block_of_one_plc(pilot):
     assert result.returncode == 2 and ":5023 with control_block 1000, which site" in result.stderr
     assert not pilot.deployment.exists()
 
-    # Each site has a machine, from which the PLCs' network is routed.
-    replace_text(field_path, r'address = "[\d.]+:74(\d\d)"', r'address = "10.20.0.1\1:7400"')
-    replace_text(field_path, r'tcp = "[\d.]+:', 'tcp = "10.20.1.1:')
-    assert run_program("commission", pilot.scenario, "--field", field_path,
-                       "--out", pilot.deployment).returncode == 2
 
-    # Each site has a network of its own for its PLC.
-    replace_text(field_path, r'tcp = ".*"', 'tcp = "192.168.0.10:502"')
-    pilot.commission()
+@pytest.mark.parametrize(("plc_host", "expects_warning"), [("10.20.1.1", True), ("192.168.0.10", False)])
+def test_sites_with_a_network_each_may_have_one_plc_address(
+        pilot: Pilot, plc_host: str, expects_warning: bool) -> None:
+    field_path = pilot.path / "field.toml"
+    replace_text(field_path, r'address = "[\d.]+:74(\d\d)"', r'address = "10.20.0.1\1:7400"')
+    replace_text(field_path, r'tcp = ".*"', f'tcp = "{plc_host}:502"')
+    result = run_program("commission", pilot.scenario, "--field", field_path, "--out", pilot.deployment)
+    assert result.returncode == 0, result.stderr
+    assert (f"{plc_host}:502 with control_block 1000" in result.stderr) == expects_warning
+    pilot.apply_scenario("--offline")
 
 
 def add_gate_at_dead_site_and_revert_inputs(pilot):

@@ -8,6 +8,7 @@
 #include "model/commissioning/commissioning.h"
 #include "model/commissioning/log_plan.h"
 #include "model/commissioning/rain_plan.h"
+#include "model/plant/warnings.h"
 #include "operations/deployment/mapped_gauges.h"
 #include "operations/deployment/meter_limits.h"
 #include "platform/support/input_error.h"
@@ -53,16 +54,11 @@ void use_standard_map(ControllerConfig& config) {
   }
 }
 
-// Sites on different machines may each have a network of their own, in which one address is another device.
-bool has_same_control_block(const ControllerConfig& first, const ControllerConfig& second) {
-  const auto is_in_network_of_plc = [&](const ControllerConfig& config) {
-    const uint32_t plc_ipv4 = config.modbus.tcp.value_or(SocketAddress{}).ipv4;
-    const int host_bit_count = plc_ipv4 >> 24 == 192 ? 8 : 16;
-    return (plc_ipv4 ^ config.program.address.ipv4) >> host_bit_count == 0;
-  };
-  return first.modbus.control_block && first.modbus.control_block == second.modbus.control_block &&
-         (first.program.address.ipv4 == second.program.address.ipv4 || is_in_network_of_plc(first) ||
-          is_in_network_of_plc(second));
+// A guess, since no file has a netmask: the PLC's address is in the site's /16, or in its /24 for 192.x.
+bool may_be_in_network_of_plc(const ControllerConfig& config) {
+  const uint32_t plc_ipv4 = config.modbus.tcp.value_or(SocketAddress{}).ipv4;
+  const int host_bit_count = plc_ipv4 >> 24 == 192 ? 8 : 16;
+  return (plc_ipv4 ^ config.program.address.ipv4) >> host_bit_count == 0;
 }
 
 // A new size reboots the site, and one added sensor must not reboot every gate on its route.
@@ -400,19 +396,32 @@ class SitePlanner {
     }
   }
 
+  // Sites on different machines may each have a network of their own, in which one address is another device.
   void check_plc_addresses() const {
-    std::map<std::string, std::vector<const ControllerConfig*>> sites_by_plc;
+    std::map<std::pair<std::string, uint32_t>, std::vector<const ControllerConfig*>> sites_by_block;
     for (const SiteIndex index : indices_) {
       const ControllerConfig& config = configs_[index];
+      if (!config.modbus.control_block) {
+        continue;
+      }
       const std::string plc_name = config.modbus.get_connection().format_name();
-      for (const ControllerConfig* other : sites_by_plc[plc_name]) {
-        if (has_same_control_block(config, *other)) {
-          throw_settings_error(
-              config.name, fmt::format(".modbus is {} with control_block {}, which site {} has too", plc_name,
-                                       config.modbus.control_block.value_or(0), other->name));
+      const uint32_t control_block = *config.modbus.control_block;
+      std::vector<const ControllerConfig*>& others = sites_by_block[{plc_name, control_block}];
+      const auto describe_conflict = [&](const ControllerConfig& other) {
+        return fmt::format(".modbus is {} with control_block {}, which site {} has too", plc_name,
+                           control_block, other.name);
+      };
+      for (const ControllerConfig* other : others) {
+        if (other->program.address.ipv4 == config.program.address.ipv4) {
+          throw_settings_error(config.name, describe_conflict(*other));
         }
       }
-      sites_by_plc[plc_name].push_back(&config);
+      if (!others.empty() &&
+          (may_be_in_network_of_plc(config) || may_be_in_network_of_plc(*others.front()))) {
+        print_warnings({fmt::format("sites.{}{}; these must be two PLCs on separate networks", config.name,
+                                    describe_conflict(*others.front()))});
+      }
+      others.push_back(&config);
     }
   }
 
