@@ -232,6 +232,20 @@ def test_an_interrupted_test_leaves_no_lockout_and_no_pass(pilot):
     assert not any(plc.actuators[0].lockout_ids) and plc.program.test_stamp != stamp
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="journal/second-plc-test-skips-an-epoch.md")
+def test_two_passes_in_a_row_skip_no_epoch(pilot: Pilot) -> None:
+    plc = create_plc(is_pump=False)
+    install_plc(pilot, plc, "mesh")
+    for _ in range(2):
+        assert run_test_plc(pilot)[0] == 0
+        plc.is_stepped, plc.scan_ms = False, 0
+    pilot.start_program("R2")
+    [epoch] = wait_until(lambda: re.findall(r"booted into epoch (\d+)", pilot.read_log("R2")))
+    if epoch != "1":
+        pytest.fail(f"the first boot has epoch {epoch}; expected 1")
+
+
 @pytest.mark.parametrize("is_pump, old_text, new_text, expected_failure",
                          [(False, *defect) for defect in GATE_DEFECTS] +
                          [(True, *defect) for defect in PUMP_DEFECTS],
