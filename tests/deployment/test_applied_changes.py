@@ -16,7 +16,8 @@ def read_spill_volumes(pilot, outfall):
 
 
 def read_counter(metrics, name):
-    match = re.search(rf"^stormmesh_\S*{name}\S* (\S+)$", metrics, re.MULTILINE)
+    """Skips the series of alarms, which have an `outfall` label too."""
+    match = re.search(rf"^stormmesh_(?!\w*alarm)\S*{name}\S* (\S+)$", metrics, re.MULTILINE)
     return match and float(match[1])
 
 
