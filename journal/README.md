@@ -287,6 +287,7 @@ overtaken starts with a status line that names its successor.
 
 ## Bugs: Control law
 
+- [cut-off-weir-never-drains](cut-off-weir-never-drains.md): Behind a dead controller, a movable weir never drained.
 - [fallback-floods-streets](fallback-floods-streets.md) (partly replaced): The fallback flooded streets.
 - [dry-weather-surges](dry-weather-surges.md) (partly open): Draining gates overflow in dry weather.
 - [draining-under-loss-bursts](draining-under-loss-bursts.md) (open): A city does not drain under long loss bursts.
@@ -359,6 +360,7 @@ overtaken starts with a status line that names its successor.
 - [live-sites-above-shadow-stations](live-sites-above-shadow-stations.md): Live sites above shadow stations overflowed in dry weather.
 - [outage-at-the-models-start](outage-at-the-models-start.md): An outage at the model's start lowered the shares permanently.
 - [reach-smaller-than-a-pump-run](reach-smaller-than-a-pump-run.md): A reach that one pump fills in seconds.
+- [scheduled-boost-passes-for-capacity](scheduled-boost-passes-for-capacity.md): Commissioning took a short scheduled boost for the network's capacity.
 - [surge-into-a-siphon](surge-into-a-siphon.md): Two stations that start together flooded their manhole.
 
 ## Bugs: Leases, radio and links

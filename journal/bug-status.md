@@ -19,6 +19,7 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | OR1, OR6, OR10, OR12, OR13, OR15 | shown to have no fix | expected failures; [orders-that-no-record-decides](orders-that-no-record-decides.md) |
 | OR3, OR5, OR9 | open, reproduced | expected failures; [orders-that-no-record-decides](orders-that-no-record-decides.md) |
 | FD6, LH2, LH3, LH4, LH5, LH7, LH10, DB3, WC8 | no fix without another copy | expected failures; [losses-without-a-copy](losses-without-a-copy.md) |
+| YR6 | not attempted | `ADeadBackhaulAtRestIsNoReplicaFailure` |
 | LH6 | not attempted | `TheLevelsOfASiteBehind` |
 | LH9 | no fix for scrubbed rows; salvage not reached | **no test** |
 | MP1, MP4, MP5, DB1, DB4 | shown to have no fix | expected failures, but for DB4; [open-limits-of-returns](open-limits-of-returns.md) |
@@ -39,9 +40,9 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | FL3 | fixed | [checks-made-strict](checks-made-strict.md) |
 | WC2, WC3, WC20; WC21 in part | fixed | [excuses-of-the-audit](excuses-of-the-audit.md) |
 | WC4, WC7 | tightened; the full-size check has not run since | [age-of-a-plc-scan](age-of-a-plc-scan.md), [cut-off-page-showed-released-lockout](cut-off-page-showed-released-lockout.md) |
-| PF2, PF4, YK5 | fixed | [open-gate-before-a-storm](open-gate-before-a-storm.md) |
+| PF2; PF4, YK5 | fixed, but for a cut-off wide weir | [open-gate-before-a-storm](open-gate-before-a-storm.md), [cut-off-weir-never-drains](cut-off-weir-never-drains.md) |
 | VC6; CL11 | fixed | [loans-flood-a-long-shared-pipe](loans-flood-a-long-shared-pipe.md), [live-sites-above-shadow-stations](live-sites-above-shadow-stations.md) |
-| CT21, YK2 | fixed | [outage-at-the-models-start](outage-at-the-models-start.md) |
+| CT21; YK2 | fixed | [outage-at-the-models-start](outage-at-the-models-start.md), [scheduled-boost-passes-for-capacity](scheduled-boost-passes-for-capacity.md) |
 | CT11 | fixed in two of three cities | [harm-in-two-small-cities](harm-in-two-small-cities.md) |
 | CN16, YK6; TT1; CL8; FD5 | fixed | [rain-counter-in-steps](rain-counter-in-steps.md), [partial-apply-renumbers-rain-zones](partial-apply-renumbers-rain-zones.md), [zone-shared-by-two-networks](zone-shared-by-two-networks.md), [dry-gauge-first-at-a-wake](dry-gauge-first-at-a-wake.md) |
 | TC4; TC9; TC10; CN12 | fixed | [damped-zero-level](damped-zero-level.md), [restarts-keep-gate-shut](restarts-keep-gate-shut.md), [refused-writes-raise-no-alarm](refused-writes-raise-no-alarm.md), [plc-test-passed-faulty-programs](plc-test-passed-faulty-programs.md) |
@@ -55,7 +56,7 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | WB1; TT11; XT3; XT5; XC5 | fixed | [late-and-future-levels](late-and-future-levels.md), [reinstate-without-row](reinstate-without-row.md), [restore-redates-a-drifted-boot](restore-redates-a-drifted-boot.md), [restart-marks-levels-unverified](restart-marks-levels-unverified.md), [watch-prefers-cut-off-store](watch-prefers-cut-off-store.md) |
 | XT1, XT2, YS1, YS3; LH8 | partly fixed | expected failures; [wrong-historian-clock-spreads](wrong-historian-clock-spreads.md), [record-given-up-after-an-hour](record-given-up-after-an-hour.md) |
 | TT6; TT7, XT7; TL5; TL10; CN17; R7 | fixed | [revoked-site-keeps-moved-meter](revoked-site-keeps-moved-meter.md), [revoked-gauge-stays-in-returns](revoked-gauge-stays-in-returns.md), [shelving-under-fast-clock](shelving-under-fast-clock.md), [own-alarm-action-not-shown](own-alarm-action-not-shown.md), [frozen-store-left-scada-good](frozen-store-left-scada-good.md), [births-outlast-the-keep-alive](births-outlast-the-keep-alive.md) |
-| XC3; XC4; XC6, YR4; XC7, YR5, YR6; XC10; XT6 | fixed | [old-rain-in-the-last-hour](old-rain-in-the-last-hour.md), [alerts-held-while-catching-up](alerts-held-while-catching-up.md), [alarms-after-a-step-of-the-historian](alarms-after-a-step-of-the-historian.md), [replica-alarm-after-an-outage](replica-alarm-after-an-outage.md), [total-exact-in-a-log-failure](total-exact-in-a-log-failure.md), [long-pause-prolonged-a-spill](long-pause-prolonged-a-spill.md) |
+| XC3; XC4; XC6, YR4; XC7, YR5; XC10; XT6 | fixed | [old-rain-in-the-last-hour](old-rain-in-the-last-hour.md), [alerts-held-while-catching-up](alerts-held-while-catching-up.md), [alarms-after-a-step-of-the-historian](alarms-after-a-step-of-the-historian.md), [replica-alarm-after-an-outage](replica-alarm-after-an-outage.md), [total-exact-in-a-log-failure](total-exact-in-a-log-failure.md), [long-pause-prolonged-a-spill](long-pause-prolonged-a-spill.md) |
 | MT6, YR1; DB2, YR2, YR3; LH11; XC8; PG14 | partly fixed | [renamed-outfall-in-returns](renamed-outfall-in-returns.md), [spill-in-an-outage-never-paged](spill-in-an-outage-never-paged.md), [records-keep-their-sites-date](records-keep-their-sites-date.md), [returning-relay-revived-a-dead-site](returning-relay-revived-a-dead-site.md), [historian-down-had-no-name](historian-down-had-no-name.md) |
 | TT5, YS4; TT9; MT7, PG9, PG15, YS2, YS5; XT4 | fixed | [replay-credits-override-to-mesh](replay-credits-override-to-mesh.md), [replay-reads-unapplied-scenario](replay-reads-unapplied-scenario.md), [replay-of-a-removed-site](replay-of-a-removed-site.md), [local-latch-broke-the-audit](local-latch-broke-the-audit.md) |
 | YK4 | not fixed: a store of an unreleased build of format 8 is moved aside | **no test** |
