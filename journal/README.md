@@ -381,6 +381,7 @@ overtaken starts with a status line that names its successor.
 - [plc-test-passed-faulty-programs](plc-test-passed-faulty-programs.md): `--test-plc` passed four faulty programs.
 - [repaired-gauge](repaired-gauge.md) (partly open): A repaired gauge stays suspect.
 - [restart-with-a-dead-feedback](restart-with-a-dead-feedback.md): A restart voided a pump's limits while its feedback was dead.
+- [second-plc-test-skips-an-epoch](second-plc-test-skips-an-epoch.md): A second pass of `--test-plc` skips an epoch.
 - [shut-gate-taken-for-drift](shut-gate-taken-for-drift.md): An override that shut a gate undid itself.
 - [storm-run-passed-for-dry](storm-run-passed-for-dry.md): A pump station vouched for dry weather in a storm.
 - [surge-raised-sensor-alarm](surge-raised-sensor-alarm.md): A true surge raised a sensor alarm.
@@ -717,6 +718,7 @@ overtaken starts with a status line that names its successor.
 - [healed-historian-takes-revoked-records](healed-historian-takes-revoked-records.md): A historian that was cut off during `revoke` takes the revoked gateway's records.
 - [unwritable-historian-location](unwritable-historian-location.md): A `watch` that could not write `historian.location` exchanged no accounts.
 - [removal-during-an-outage](removal-during-an-outage.md): An account that was removed while the historian was down kept its access.
+- [withdrawn-file-of-the-directory](withdrawn-file-of-the-directory.md): `apply` could not return a site with a withdrawn file to control.
 
 ## Bugs: Control room, statuses and alarms
 
@@ -856,6 +858,7 @@ overtaken starts with a status line that names its successor.
 ## Bugs: Tests, reviews, build and manual
 
 - [checks-made-strict](checks-made-strict.md): Weakened checks and flaky tests, reviewed.
+- [counter-test-matched-an-alarm](counter-test-matched-an-alarm.md): A test of an unmapped meter read an alarm's series as the counter.
 - [fault-search-jobs](fault-search-jobs.md): The fault search's threads spent their time in SQLite's locks.
 - [order-tests-reviewed](order-tests-reviewed.md) (replaced): Tests of orders that checked too little.
 - [independent-check-of-undriven-sites](independent-check-of-undriven-sites.md): The independent check failed every site that is left to the model.

@@ -1,7 +1,7 @@
 # The state of every known bug
 
 The ids are those of `../shared/KNOWN_BUGS.md`, and those of the later finds TC, TL and TT, which have an entry each ([leads](leads-from-outside-tests.md)).
-XC, XK and XT are those of the third round of testers. VC, VO, VR, VS, WB, YK, YO, YR and YS are the finds of the testers of the fixes, who also listed [weaker tests](tests-weakened-by-the-fixes.md).
+XC, XK and XT are those of the third round of testers. VC, VO, VR, VS, WB, YK, YO, YR, YS and ZR are the finds of the testers of the fixes, who also listed [weaker tests](tests-weakened-by-the-fixes.md).
 The [README](../README.md#known-issues) describes the open ones. "Script" means an expected failure in [open_bugs.csv](../tests/known_bugs/open_bugs.csv), which gives the test of each id.
 A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of them is. Semicolons separate ids in the order of their entries.
 
@@ -19,6 +19,8 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | OR1, OR6, OR10, OR12, OR13, OR15 | shown to have no fix | expected failures; [orders-that-no-record-decides](orders-that-no-record-decides.md) |
 | OR3, OR5, OR9 | open, reproduced | expected failures; [orders-that-no-record-decides](orders-that-no-record-decides.md) |
 | FD6, LH2, LH3, LH4, LH5, LH7, LH10, DB3, WC8 | no fix without another copy | expected failures; [losses-without-a-copy](losses-without-a-copy.md) |
+| ZR2; ZR4; YK7 | open; they are costs of the fixes of YK1, CT21 and CN12 | expected failures; see the README |
+| YO5 | not fixed: its repair caused ZR1, and was undone | [watch-repeated-an-interrupted-order](watch-repeated-an-interrupted-order.md) |
 | YR6 | not attempted | `ADeadBackhaulAtRestIsNoReplicaFailure` |
 | LH6 | not attempted | `TheLevelsOfASiteBehind` |
 | LH9 | no fix for scrubbed rows; salvage not reached | **no test** |
@@ -44,7 +46,7 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | VC6; CL11 | fixed | [loans-flood-a-long-shared-pipe](loans-flood-a-long-shared-pipe.md), [live-sites-above-shadow-stations](live-sites-above-shadow-stations.md) |
 | CT21; YK2 | fixed | [outage-at-the-models-start](outage-at-the-models-start.md), [scheduled-boost-passes-for-capacity](scheduled-boost-passes-for-capacity.md) |
 | CT11 | fixed in two of three cities | [harm-in-two-small-cities](harm-in-two-small-cities.md) |
-| CN16, YK6; TT1; CL8; FD5 | fixed | [rain-counter-in-steps](rain-counter-in-steps.md), [partial-apply-renumbers-rain-zones](partial-apply-renumbers-rain-zones.md), [zone-shared-by-two-networks](zone-shared-by-two-networks.md), [dry-gauge-first-at-a-wake](dry-gauge-first-at-a-wake.md) |
+| CN16, and YK6 in the manual; TT1; CL8; FD5 | fixed | [rain-counter-in-steps](rain-counter-in-steps.md), [partial-apply-renumbers-rain-zones](partial-apply-renumbers-rain-zones.md), [zone-shared-by-two-networks](zone-shared-by-two-networks.md), [dry-gauge-first-at-a-wake](dry-gauge-first-at-a-wake.md) |
 | TC4; TC9; TC10; CN12 | fixed | [damped-zero-level](damped-zero-level.md), [restarts-keep-gate-shut](restarts-keep-gate-shut.md), [refused-writes-raise-no-alarm](refused-writes-raise-no-alarm.md), [plc-test-passed-faulty-programs](plc-test-passed-faulty-programs.md) |
 | VC3, XK2, YK3 | partly fixed | expected failures; [old-disk-without-control-block](old-disk-without-control-block.md) |
 | XK1, YK1; XK3; XK4, and XK8 in part; XK9 | fixed | [restart-with-a-dead-feedback](restart-with-a-dead-feedback.md), [reload-lowered-the-version](reload-lowered-the-version.md), [missing-block-as-a-delimiter](missing-block-as-a-delimiter.md), [clock-beyond-the-records](clock-beyond-the-records.md) |
@@ -52,12 +54,12 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | XK7, YO3; XK10, YO2 | partly fixed | expected failures; [pump-limits-and-feedback](pump-limits-and-feedback.md), [pump-limits-at-a-return](pump-limits-at-a-return.md) |
 | OR2, YO4; OR4; CN21; PG11, PG13 | fixed | [cut-off-page-showed-released-lockout](cut-off-page-showed-released-lockout.md), [first-override-refused-after-a-pause](first-override-refused-after-a-pause.md), [waiting-order-not-logged](waiting-order-not-logged.md), [order-dialog-hid-its-result](order-dialog-hid-its-result.md) |
 | OR8; OR11 | partly fixed | expected failures; [overrides-and-a-dead-gateway](overrides-and-a-dead-gateway.md), [lockout-returned-after-its-release](lockout-returned-after-its-release.md) |
-| XC1, YO5; XC2; XC9 | fixed | [watch-repeated-an-interrupted-order](watch-repeated-an-interrupted-order.md), [override-queued-in-watch](override-queued-in-watch.md), [url-list-waited-at-cut-off-watch](url-list-waited-at-cut-off-watch.md) |
+| XC1, ZR1; XC2; XC9 | fixed | [watch-repeated-an-interrupted-order](watch-repeated-an-interrupted-order.md), [override-queued-in-watch](override-queued-in-watch.md), [url-list-waited-at-cut-off-watch](url-list-waited-at-cut-off-watch.md) |
 | WB1; TT11; XT3; XT5; XC5 | fixed | [late-and-future-levels](late-and-future-levels.md), [reinstate-without-row](reinstate-without-row.md), [restore-redates-a-drifted-boot](restore-redates-a-drifted-boot.md), [restart-marks-levels-unverified](restart-marks-levels-unverified.md), [watch-prefers-cut-off-store](watch-prefers-cut-off-store.md) |
 | XT1, XT2, YS1, YS3; LH8 | partly fixed | expected failures; [wrong-historian-clock-spreads](wrong-historian-clock-spreads.md), [record-given-up-after-an-hour](record-given-up-after-an-hour.md) |
 | TT6; TT7, XT7; TL5; TL10; CN17; R7 | fixed | [revoked-site-keeps-moved-meter](revoked-site-keeps-moved-meter.md), [revoked-gauge-stays-in-returns](revoked-gauge-stays-in-returns.md), [shelving-under-fast-clock](shelving-under-fast-clock.md), [own-alarm-action-not-shown](own-alarm-action-not-shown.md), [frozen-store-left-scada-good](frozen-store-left-scada-good.md), [births-outlast-the-keep-alive](births-outlast-the-keep-alive.md) |
 | XC3; XC4; XC6, YR4; XC7, YR5; XC10; XT6 | fixed | [old-rain-in-the-last-hour](old-rain-in-the-last-hour.md), [alerts-held-while-catching-up](alerts-held-while-catching-up.md), [alarms-after-a-step-of-the-historian](alarms-after-a-step-of-the-historian.md), [replica-alarm-after-an-outage](replica-alarm-after-an-outage.md), [total-exact-in-a-log-failure](total-exact-in-a-log-failure.md), [long-pause-prolonged-a-spill](long-pause-prolonged-a-spill.md) |
-| MT6, YR1; DB2, YR2, YR3; LH11; XC8; PG14 | partly fixed | [renamed-outfall-in-returns](renamed-outfall-in-returns.md), [spill-in-an-outage-never-paged](spill-in-an-outage-never-paged.md), [records-keep-their-sites-date](records-keep-their-sites-date.md), [returning-relay-revived-a-dead-site](returning-relay-revived-a-dead-site.md), [historian-down-had-no-name](historian-down-had-no-name.md) |
+| MT6, YR1, ZR3; DB2, YR2, YR3; LH11; XC8; PG14 | partly fixed | [renamed-outfall-in-returns](renamed-outfall-in-returns.md), [spill-in-an-outage-never-paged](spill-in-an-outage-never-paged.md), [records-keep-their-sites-date](records-keep-their-sites-date.md), [returning-relay-revived-a-dead-site](returning-relay-revived-a-dead-site.md), [historian-down-had-no-name](historian-down-had-no-name.md) |
 | TT5, YS4; TT9; MT7, PG9, PG15, YS2, YS5; XT4 | fixed | [replay-credits-override-to-mesh](replay-credits-override-to-mesh.md), [replay-reads-unapplied-scenario](replay-reads-unapplied-scenario.md), [replay-of-a-removed-site](replay-of-a-removed-site.md), [local-latch-broke-the-audit](local-latch-broke-the-audit.md) |
 | YK4 | not fixed: a store of an unreleased build of format 8 is moved aside | **no test** |
 | VO4 | fixed | [healed-historian-takes-revoked-records](healed-historian-takes-revoked-records.md) |
@@ -101,7 +103,7 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | SF1, SF4 | fixed | [age-of-own-sample](age-of-own-sample.md) |
 | SF6 | fixed | [end-of-control](end-of-control.md) |
 | CN4, CN11, TC5, TC12 | fixed | [invalid-actuator-readings](invalid-actuator-readings.md) |
-| TC3 | fixed for sites on one network | [lockout-at-another-plc](lockout-at-another-plc.md) |
+| TC3 | fixed for sites on one machine | [lockout-at-another-plc](lockout-at-another-plc.md) |
 | LS8 | fixed | [order-copies-filled-a-ring](order-copies-filled-a-ring.md) |
 | SF5 | fixed | [pause-and-frame-age](pause-and-frame-age.md) |
 | LM1 | fixed | [pause-raised-the-upload-timeout](pause-raised-the-upload-timeout.md) |

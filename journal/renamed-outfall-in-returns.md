@@ -29,3 +29,8 @@ A first version also took a latest boot that began at the last reading, which is
 **Cost.** If the site reboots again before its first reading, the old name also gets the time up to that reboot, as unknown.
 
 **Test.** `test_a_rename_in_an_outage_leaves_an_earlier_period_incomplete`, seen to fail without the fix. The tester's script exits 0.
+
+## The repair moved the false row to the new name (ZR3)
+
+The next tester began the period after the `apply`, while the PLC was still down. The new name then had a complete row with no spill, and the gap was in a row of the old name.
+The store does not show when in the outage the rename happened, so either boundary gives one false row. An outage that ends at the rename is now unknown under both names. The same test requires that.

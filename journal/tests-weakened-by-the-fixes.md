@@ -60,5 +60,6 @@ Four testers compared each changed test with its old version. These are the ones
 | `test_real_processes_keep_every_promise` | Two of its four rules on liveness now always bind, and the other two never. Before, one missed deadline dropped all four. |
 | four scripts on `replay`, levels and a cut-off page | Their replacements use a simulated store or one process, in place of live programs. |
 
-Two more changed after failing in the whole suite, and had no second reader. `read_counter` in `test_applied_changes.py` now reads only counters, since a new gauge of returned alarms has the same label.
+Two more changed after failing in the whole suite, and had no second reader. `read_counter` in `test_applied_changes.py` now skips the series of alarms, since a new gauge of returned alarms has the same label.
 The rehearsal's test of a wrong model passes `--scenario`, since `replay` no longer sees an edit that was not applied.
+`test_two_sites_cannot_share_the_control_block_of_one_plc` lost its step for two machines, which now get only a warning.

@@ -6,8 +6,9 @@
 
 **Fix.** Before each repeat, `watch` polls the client's socket, and stops once that is closed. Ctrl-C now means the same with a URL as with `DIR`.
 
-A closed connection cannot be told from one whose client has only shut its sending side and still reads. The first version dropped an override at once, and a tester found that `nc -N` could then send none (YO5).
-Every order is now sent for one second first, and a durable one is awaited to the end; an override that has waited in transit is caught by [its `given`](override-queued-in-watch.md). Sending a lockout to the end would be the safe direction, but it could latch after its own acknowledged release.
+A closed connection cannot be told from one whose client has only shut its sending side and still reads. An override is dropped at once, so `nc -N` can send none (YO5).
+We tried sending it for one second first. The next tester then showed that a paused `watch` resumes and replaces a later, acknowledged override with the abandoned one (ZR1), which is worse than a truthful error, so we undid that.
+A lockout or a release does get that second, and a durable order is awaited to the end. Sending a lockout to the end would be the safe direction, but it could latch after its own acknowledged release.
 
 **Not covered.** A client that vanishes without closing, as in a network cut.
 

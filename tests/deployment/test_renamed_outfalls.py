@@ -34,4 +34,5 @@ def test_a_rename_in_an_outage_leaves_an_earlier_period_incomplete(running_pilot
     plc.refuses_requests = False
     wait_until(lambda: pilot.query("SELECT 1 FROM records WHERE kind = 'overflow' AND asset = 'CSO_NEW'"))
     assert read_completeness("--to") == {"CSO_R2": "false"}
-    assert read_completeness("--from")["CSO_R2"] == "false"
+    wait_for_duration(30_000)
+    assert read_completeness("--from") == {"CSO_R2": "false", "CSO_NEW": "false"}

@@ -138,6 +138,21 @@ void join_names(const RenamedMeter& meter, std::span<const std::vector<MeterLedg
   }
 }
 
+// The store does not show when in an outage its outfall was renamed, so that outage is unknown under both
+// names. `rename_ms` is on the clock of the intervals, and `duration_ms` is that of `later`.
+void share_outage_of_rename(const OutfallSpills& earlier, int64_t rename_ms, int64_t duration_ms,
+                            OutfallSpills& later) {
+  if (earlier.unknown_intervals.empty()) {
+    return;
+  }
+  const UnknownInterval& outage = earlier.unknown_intervals.back();
+  if (outage.end_ms + kReportingDelayMs > rename_ms) {
+    later.unknown_intervals.insert(later.unknown_intervals.begin(), {outage.start_ms, outage.end_ms});
+    later.coverage_fraction *=
+        static_cast<double>(duration_ms) / static_cast<double>(duration_ms + outage.end_ms - outage.start_ms);
+  }
+}
+
 // `weight` is the fraction of their joint time that `later` has.
 void append_part(const OutfallSpills& later, double weight, OutfallSpills& outfall) {
   std::ranges::copy(later.spills, std::back_inserter(outfall.spills));
@@ -218,10 +233,23 @@ std::vector<OutfallSpills> DeploymentHistory::read_spills(
     }
   }
   classify_weather(outfalls);
+  for (size_t index = 0; index < parts.size(); ++index) {
+    clip_spills(outfalls[index], parts[index].period, period_.from_ms);
+  }
+  for (size_t index = 0; !renamed_meters.empty() && index < parts.size(); ++index) {
+    const OutfallPart& part = parts[index];
+    const auto earlier = std::ranges::find_if(parts, [&](const OutfallPart& candidate) {
+      return candidate.period.to_ms == part.period.from_ms &&
+             candidate.total.totalisers == part.total.totalisers;
+    });
+    if (earlier != parts.end()) {
+      share_outage_of_rename(outfalls[earlier - parts.begin()], part.period.from_ms - period_.from_ms,
+                             part.period.compute_overlap_ms(period_.from_ms, period_.to_ms), outfalls[index]);
+    }
+  }
   std::vector<OutfallSpills> rows;
   int64_t row_duration_ms = 0;
   for (size_t index = 0; index < parts.size(); ++index) {
-    clip_spills(outfalls[index], parts[index].period, period_.from_ms);
     const int64_t duration_ms = parts[index].period.compute_overlap_ms(period_.from_ms, period_.to_ms);
     if (!rows.empty() && rows.back().name == parts[index].name) {
       row_duration_ms += duration_ms;

@@ -27,7 +27,8 @@ constexpr std::chrono::seconds kSiteHistoryLifetime{2};
 constexpr std::chrono::seconds kStoreTimeout{30};
 // A later override takes longer than this to be given and confirmed, once a client has given up.
 constexpr std::chrono::seconds kMaxOverrideTransit{10};
-// An order is sent for this long in any case, since its client may have closed only its sending side.
+// A lockout or a release is sent for this long in any case, since its client may have closed only its sending
+// side.
 constexpr std::chrono::seconds kClosedClientDelay{1};
 constexpr std::string_view kStatePath = "/api/state";
 constexpr std::string_view kMetricsPath = "/metrics";
@@ -245,7 +246,7 @@ PageJson Dashboard::submit_order(const HttpRequest& request, const Login& login)
            asset_json.substr(1, asset_json.size() - 2), format_json(order.author), owner_text);
   // The historian takes each repeat as proof that the operator has given no later order.
   const auto is_cancelled = [&, end_time = Clock::now() + kClosedClientDelay] {
-    return Clock::now() >= end_time && request.has_client_closed();
+    return (is_override || Clock::now() >= end_time) && request.has_client_closed();
   };
   const OrderReceipt receipt =
       send_order(*source_->open_order_link(), order, acknowledgement_timeout, is_cancelled);
