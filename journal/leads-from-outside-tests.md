@@ -78,3 +78,29 @@ Not covered: P1's depths, P3 and P4 (no `rehearse`), power loss, a PostgreSQL fa
 - The upgrade of a 839d36b deployment with a moved meter, removed and revoked sites, rotated keys and lockouts kept its spills and lockouts.
 - `apply` refuses a `store` that is missing, unreachable or no database, and a revert leaves no alarm. A meter that is mapped again books no false spill.
 - A study equals an unbroken run across a year's end, with UTC offsets, long lockouts, a local latch and stuck gates.
+
+## The third round, at 210266ca and its fixes
+
+Three testers found the 27 bugs XC, XK and XT. Five more tried the fixes and their repairs, and found the 27 bugs YK, YO, YR, YS and ZR, of which 19 were regressions.
+
+Their records of clients' requests had about 3,650 order commands and 700 faults, on at most 20 sites with their files in memory. No acknowledged lockout was freed early, no void order acted, and no final record was lost.
+Two lockouts stayed latched: XC1, and one command that stored a lockout through each of two `watch` processes.
+
+These were seen once or only read, and are not traced.
+
+- Two tanks with weirs 3 or 4 m wide store nothing and spill 945 to 984 m3, where 2 m spills none. A cut-off weir of 2 m still fills at a dry flow of 8 L/s. Both are so at 210266ca too.
+- After a restart beside a dead gateway, an override started in 35 s and its release took 420 s.
+- After a burst of overrides and a site's death, the last one starts 278 to 439 s after its return.
+- After a PLC outage in which a spill ended, SCADA had `Spilling` true and good two minutes later.
+- At rest, a `plc_failure` that began in an outage of the backhaul showed 320 s after the repair.
+- With three historians, the second failure does not page. A first URL whose `watch` has missed a new account ends the command with 401.
+- A rename with no fault can give a row with a coverage of 0 that is `complete`. Up to the present, `coverage_percent` differs between `return.csv` and `spills.csv`.
+- A period after an outage that hid a spill can have a 12/24 count above the true one. Revoking a silent gauge should raise a past period's rain.
+- A cut-off historian that still exports an old `spill` could mask a missed one at its peer.
+- A resumed `passive` run with orders differed by 0.16 m3 in 1 of 12 towns.
+- A failed `--test-plc` erases the PLC's version, so its repeat with an old file accepts withdrawn limits. A site at another site's PLC still books that PLC's meters.
+- `apply` of the mode `shadow` can exit before a pump's return, so a `restart` just after it cuts the run.
+- A site whose clock is years behind makes the peers read all levels again.
+- `apply` checks for `plc_defect` only at sites with actuators.
+
+Nobody tried the pages in a browser, TLS, single sign-on, a standby's failover, a full disk, Dask or a large store. The new statement in each PostgreSQL report, and the levels' new checksums, were not timed.
