@@ -183,7 +183,8 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | LH12 | partly fixed | [backup-and-restore-time](backup-and-restore-time.md) |
 | OR14, DB5 | partly fixed | [five-years-of-history](five-years-of-history.md) |
 | a replaced override called `unknown` | fixed | [replaced-override-called-unknown](replaced-override-called-unknown.md) |
-| lockouts that outlast their release | fixed, with YO1 | [bursts-of-lockouts-in-a-partition](bursts-of-lockouts-in-a-partition.md) |
+| lockouts that outlast their release | fixed, with YO1 | [bursts-of-lockouts-in-a-partition](bursts-of-lockouts-in-a-partition.md); left: an order stays `pending` in seed 81300050 |
+| sites that do not return to the mesh | open, not traced | `TwoSitesDoNotReturnToTheMesh`; [leads](leads-from-outside-tests.md) |
 | LM3 | fixed | [statuses-behind-one-gateway](statuses-behind-one-gateway.md) |
 | WB2 | fixed | [clock-lead-lacked-transit](clock-lead-lacked-transit.md) |
 | WC5 | partly fixed | [deployment-on-real-disks](deployment-on-real-disks.md); left: only the syncs are a test |

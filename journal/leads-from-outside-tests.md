@@ -104,3 +104,6 @@ These were seen once or only read, and are not traced.
 - `apply` checks for `plc_defect` only at sites with actuators.
 
 Nobody tried the pages in a browser, TLS, single sign-on, a standby's failover, a full disk, Dask or a large store. The new statement in each PostgreSQL report, and the levels' new checksums, were not timed.
+
+After the last fix, 120 new seeds ran in each of seven mixes of `fault_search`. None broke P1 or P4. Two failed, as they do at 210266ca, and neither is traced:
+81300050 (`--partitions`) leaves an order `pending`, and in 81500061 (`--storage-trial --rain-gauges --gauge-offsets`) two sites are not back on the mesh. Seed 81500007 of that mix destroys all four copies of some records.
