@@ -857,6 +857,8 @@ overtaken starts with a status line that names its successor.
 
 ## Bugs: Tests, reviews, build and manual
 
+- [contradictions-of-the-manual](contradictions-of-the-manual.md): How each of 17 contradictions was resolved.
+- [text-removed-from-the-manual](text-removed-from-the-manual.md): Figures of earlier commits, and details that no user acts on.
 - [checks-made-strict](checks-made-strict.md): Weakened checks and flaky tests, reviewed.
 - [counter-test-matched-an-alarm](counter-test-matched-an-alarm.md): A test of an unmapped meter read an alarm's series as the counter.
 - [fault-search-jobs](fault-search-jobs.md): The fault search's threads spent their time in SQLite's locks.
