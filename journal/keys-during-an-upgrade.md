@@ -1,5 +1,7 @@
 # `revoke` and `rotate-keys` failed at controllers of release 262807e
 
+**Status.** Removed; see [fallbacks-for-old-programs](fallbacks-for-old-programs.md).
+
 **Found by.** The independent test of the operator's tools.
 
 **How it showed.** During an upgrade `revoke` exited 1, and a neighbour kept the revoked site's key.

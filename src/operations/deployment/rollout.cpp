@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 #include <map>
 #include <set>
@@ -42,7 +41,7 @@ std::string describe_silence(const RolloutTask& task) {
 
 // A change by hand keeps the version, and an old disk has an earlier one.
 bool is_outdated(const RolloutTask& task, const ProgramStatus& status) {
-  return status.running_version > task.known_version && !task.digest.is_running(status);
+  return status.running_version > task.known_version && status.running_digest != task.digest;
 }
 
 std::string describe_outdated_file(const RolloutTask& task, const ProgramStatus& status) {
@@ -106,7 +105,7 @@ class Rollout {
     if (status == nullptr) {
       return task.is_confirmed ? Milestone::kInstalled : Milestone::kNone;
     }
-    if (!task.digest.is_running(*status)) {
+    if (status->running_digest != task.digest) {
       return Milestone::kAnswering;
     }
     return status->readiness == Readiness::kSettled && !task.awaits_log ? Milestone::kSettled
@@ -144,7 +143,7 @@ class Rollout {
     }
     if (status == nullptr) {
       client_.send_request(id);
-    } else if (task.digest.is_running(*status)) {
+    } else if (status->running_digest == task.digest) {
       confirm_task(task);
       confirm_delivery(task, *status);
     } else if (is_outdated(task, *status)) {
@@ -154,7 +153,7 @@ class Rollout {
       options_.report_progress(fmt::format("{} does not run what {} holds", task.name, task.path.string()));
     } else if (!status->refusal.empty()) {
       refusals_[id] = status->refusal;
-      if (task.installed_digest.is_running(*status)) {
+      if (status->running_digest == task.installed_digest) {
         remove(get_pending_path(task.path));
       }
     } else if (const RolloutTask* blocker = find_blocker(task)) {
@@ -190,12 +189,11 @@ class Rollout {
     if (started_ids_.insert(task.link.id).second) {
       write_private_file(get_pending_path(task.path), task.text);
     }
-    const size_t offset = status.received_digest == task.digest.text_digest
-                              ? std::min(status.received_size, task.text.size())
-                              : 0;
+    const size_t offset =
+        status.received_digest == task.digest ? std::min(status.received_size, task.text.size()) : 0;
     client_.send_request(task.link.id,
                          {.kind = ManagementRequest::Kind::kInstall,
-                          .new_digest = task.digest.text_digest,
+                          .new_digest = task.digest,
                           .total_size = task.text.size(),
                           .offset = offset,
                           .chunk = task.text.substr(offset, ManagementRequest::kMaxChunkBytes)});
@@ -291,29 +289,6 @@ std::vector<const RolloutTask*> poll_programs(
 
 }  // namespace
 
-ConfigDigest::ConfigDigest(std::span<const ConfigEntry> entries, std::string_view text)
-    : entries_digest(compute_digest(entries)),
-      text_digest(compute_fingerprint(view_as_octets(std::as_bytes(std::span(text))))) {}
-
-std::string splice_keys(std::string_view old_text, std::string_view new_text) {
-  // The text before the version's line, that line, the text up to the keys, and the rest.
-  const auto split_text = [](std::string_view text) -> std::optional<std::array<std::string_view, 4>> {
-    const size_t version_start = text.find("\nversion = ");
-    const size_t keys_start = text.find("\n[keys.");
-    if (keys_start == std::string_view::npos || version_start > keys_start) {
-      return std::nullopt;
-    }
-    const size_t version_end = text.find('\n', version_start + 1);
-    return std::array{text.substr(0, version_start), text.substr(version_start, version_end - version_start),
-                      text.substr(version_end, keys_start - version_end), text.substr(keys_start)};
-  };
-  const auto old_parts = split_text(old_text);
-  const auto new_parts = split_text(new_text);
-  return old_parts && new_parts
-             ? fmt::format("{}{}{}{}", (*old_parts)[0], (*new_parts)[1], (*old_parts)[2], (*new_parts)[3])
-             : std::string(new_text);
-}
-
 std::set<SiteIndex> refuse_outdated_files(std::span<const RolloutTask> tasks, const Calendar& calendar,
                                           const RolloutOptions& options) {
   std::set<SiteIndex> withdrawn_sites;
@@ -325,7 +300,8 @@ std::set<SiteIndex> refuse_outdated_files(std::span<const RolloutTask> tasks, co
     if (is_outdated(task, status)) {
       throw InputError(describe_outdated_file(task, status));
     }
-    if (task.installed_digest.is_running(status) && status.plc_defect.ends_with(kWithdrawnDefectSuffix)) {
+    if (status.running_digest == task.installed_digest &&
+        status.plc_defect.ends_with(kWithdrawnDefectSuffix)) {
       withdrawn_sites.insert(task.link.id);
     }
     return true;
@@ -350,11 +326,10 @@ std::vector<std::string> wait_for_uploads(std::span<const RolloutTask> tasks, co
     }
     return true;
   };
-  // A site learns of a commit hop by hop, and each lost frame delays that by 15 minutes. Its own word serves
-  // with a historian of an earlier release.
-  const auto is_acknowledged = [&](const RolloutTask& task, const ProgramStatus& status) {
+  // A site learns of a commit hop by hop, and each lost frame delays that by 15 minutes.
+  const auto is_stored = [&](const RolloutTask& task, const ProgramStatus& /*status*/) {
     client.request_stored_keys(sites);
-    return std::max(status.acknowledged_key, client.get_stored_key(task.link.id)) >= last_keys[task.link.id];
+    return client.get_stored_key(task.link.id) >= last_keys[task.link.id];
   };
   std::vector<std::string> problems;
   for (const RolloutTask* task :
@@ -365,7 +340,7 @@ std::vector<std::string> wait_for_uploads(std::span<const RolloutTask> tasks, co
     return problems;
   }
   for (const RolloutTask* task :
-       poll_programs(client, tasks, get_settling_timeout_us(calendar, options), is_acknowledged)) {
+       poll_programs(client, tasks, get_settling_timeout_us(calendar, options), is_stored)) {
     problems.push_back(fmt::format("{} has records that have not reached the historian", task->name));
   }
   return problems;
@@ -443,7 +418,7 @@ std::vector<std::pair<const RolloutTask*, std::string>> wait_for_peer_copies(
 bool wait_until_settled(const RolloutTask& task, const Calendar& calendar, const RolloutOptions& options) {
   ManagementClient client = make_client({&task, 1}, calendar);
   const auto is_settled = [](const RolloutTask& polled, const ProgramStatus& status) {
-    return polled.digest.is_running(status) && status.readiness == Readiness::kSettled;
+    return status.running_digest == polled.digest && status.readiness == Readiness::kSettled;
   };
   return poll_programs(client, {&task, 1}, get_settling_timeout_us(calendar, options), is_settled).empty();
 }

@@ -13,7 +13,6 @@
 
 #include "operations/deployment/management_client.h"
 #include "operations/deployment/rollout_order.h"
-#include "platform/support/input_error.h"
 
 namespace stormmesh {
 
@@ -23,27 +22,14 @@ struct RolloutOptions {
   std::function<void(const std::string& line)> report_progress;
 };
 
-// A program reports the digest of its configuration as its own release would write it.
-struct ConfigDigest {
-  uint64_t entries_digest = 0;  // From a program of this release.
-  uint64_t text_digest = 0;     // From one of the release that wrote the text.
-
-  ConfigDigest() = default;
-  ConfigDigest(std::span<const ConfigEntry> entries, std::string_view text);
-
-  bool is_running(const ProgramStatus& status) const {
-    return status.running_digest == entries_digest || status.running_digest == text_digest;
-  }
-};
-
 struct RolloutTask {
   std::string name;
   std::filesystem::path path;
   LinkPeer link;  // By the installed configuration.
   SocketAddress new_address;
   std::string text;
-  ConfigDigest digest;
-  ConfigDigest installed_digest;
+  uint64_t digest = 0;
+  uint64_t installed_digest = 0;
   uint32_t known_version = 0;  // The highest program.version of the file and the pending text.
   bool awaits_log = false;     // The site retires, and has yet to show that its log is delivered.
   bool is_confirmed = false;   // The file has this digest already, and no other text is pending.
@@ -55,26 +41,6 @@ std::filesystem::path get_pending_path(const std::filesystem::path& path);
 // This file exists once a retired site has nothing more to deliver.
 std::filesystem::path get_delivered_path(const std::filesystem::path& path);
 
-// Returns a controller's `old_text` with the program.version, keys, links and revocations of `new_text`.
-// Returns `new_text` if either lacks that layout.
-std::string splice_keys(std::string_view old_text, std::string_view new_text);
-
-// A controller of an earlier release refuses a file with this release's fields. So a change of only its keys
-// leaves the rest of the file at `base_path` as that release wrote it.
-template <typename Config>
-std::string format_compatible_text(const std::filesystem::path& base_path,
-                                   const std::vector<ConfigEntry>& entries) {
-  std::string text = format_entries(entries);
-  const std::string spliced_text = splice_keys(read_text_file(base_path, kMaxConfigBytes), text);
-  try {
-    return spliced_text != text && Config::parse_text(spliced_text, base_path).list_entries() == entries
-               ? spliced_text
-               : text;
-  } catch (const InputError&) {
-    return text;  // The file's tables were reordered by hand.
-  }
-}
-
 template <typename Config>
 RolloutTask make_rollout_task(const std::string& name, const std::filesystem::path& path,
                               const Config& installed, const Config& target) {
@@ -83,15 +49,13 @@ RolloutTask make_rollout_task(const std::string& name, const std::filesystem::pa
   const bool has_pending_text = exists(get_pending_path(path));
   const uint32_t pending_version =
       has_pending_text ? load_config<Config>(get_pending_path(path)).program.version : 0;
-  const std::string text =
-      format_compatible_text<Config>(has_pending_text ? get_pending_path(path) : path, entries);
   return {.name = name,
           .path = path,
           .link = make_client_link(kCommissionerId, installed.program, installed.links),
           .new_address = target.program.address,
-          .text = text,
-          .digest = {entries, text},
-          .installed_digest = {installed_entries, read_text_file(path, kMaxConfigBytes)},
+          .text = format_entries(entries),
+          .digest = compute_digest(entries),
+          .installed_digest = compute_digest(installed_entries),
           .known_version = std::max(installed.program.version, pending_version),
           .is_confirmed = entries == installed_entries && !has_pending_text};
 }

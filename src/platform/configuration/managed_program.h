@@ -51,10 +51,7 @@ class ManagedProgram {
   std::filesystem::path get_directory() const { return absolute(path_).parent_path(); }
   LinkPort& get_port() { return port_; }
   // See ProgramStatus.
-  void set_log_progress(int64_t last_key, int64_t acknowledged_key) {
-    status_.last_key = last_key;
-    status_.acknowledged_key = acknowledged_key;
-  }
+  void set_last_key(int64_t last_key) { status_.last_key = last_key; }
   void set_copied_boot_ids(const std::array<uint32_t, kMaxHistorianCount>& boot_ids) {
     status_.copied_boot_ids = boot_ids;
   }

@@ -50,30 +50,26 @@ struct ProgramStatus {
   uint64_t received_size = 0;
   Readiness readiness = Readiness::kStarting;
   std::string software_version;
-  std::string refusal;  // Why the text with `received_digest` was not installed.
-  // Release 262807e sends none of the rest.
+  std::string refusal;           // Why the text with `received_digest` was not installed.
   uint32_t running_version = 0;  // ProgramConfig::version.
-  // Of a site's log; see pack_key. Both are 0 until it has been recovered.
-  int64_t last_key = 0;
-  int64_t acknowledged_key = 0;
+  int64_t last_key = 0;          // Of a site's log; see pack_key. 0 until it has been recovered.
+  int64_t reserved = 0;          // Keeps the offsets of release c804446.
   // Why a site that has booted runs in shadow mode against its configuration. Release 839d36b sends none.
   std::string plc_defect;
   // See Historian::list_copied_boot_ids. All are 0 without an open store. Release c804446 sends none.
   std::array<uint32_t, kMaxHistorianCount> copied_boot_ids{};
 
-  static constexpr size_t kAppendedSize = sizeof(running_version) + sizeof(last_key) +
-                                          sizeof(acknowledged_key) + sizeof(uint16_t) +
-                                          sizeof(copied_boot_ids);
+  static constexpr size_t kAppendedSize = sizeof(uint16_t) + sizeof(copied_boot_ids);
 
   static void transfer_fields(auto& archive, auto& self) {
     transfer_values(archive, self.process_nonce, self.answer_count, self.running_digest, self.received_digest,
                     self.received_size, self.readiness, self.software_version, self.refusal,
-                    self.running_version, self.last_key, self.acknowledged_key, self.plc_defect,
+                    self.running_version, self.last_key, self.reserved, self.plc_defect,
                     self.copied_boot_ids);
   }
 };
 
-// A request to the historian on Channel::kStoredKeys, and its answer. Release 262807e does not answer.
+// A request to the historian on Channel::kStoredKeys, and its answer.
 struct StoredKeys {
   static constexpr size_t kMaxSiteCount = 128;
 

@@ -184,8 +184,7 @@ class SiteService {
       needs_reboot_ = (boot.is_ending && boot.node->end_control()) || boot.node->needs_reboot() ||
                       (!boot.is_ending && boot.may_drive == find_defect().has_value());
       const EventLog& log = boot.node->get_controller().get_log();
-      program_.set_log_progress(pack_key(log.get_last_key()),
-                                pack_key(log.get_acknowledged_cursor().previous_key));
+      program_.set_last_key(pack_key(log.get_last_key()));
       // A receipt also reaches a site that has no direct path to the historian.
       if (log.get_receipt_key() > log.get_last_key()) {
         handle_epoch_answer({log.get_receipt_key().epoch});
