@@ -25,6 +25,7 @@ from permit_checks import check_permits
 from run_files import Run
 from safety_checks import check_safety
 from scenario import Scenario
+from shared_pipe_checks import check_shared_pipes
 
 
 def check_run(scenario_path: Path, directories: list[Path], lost_disk_count: int = 0,
@@ -36,6 +37,7 @@ def check_run(scenario_path: Path, directories: list[Path], lost_disk_count: int
     for check in (check_formats, check_safety, check_log, check_conservation, check_grants,
                   check_fault_responses, check_permits):
         check(scenario, run, findings)
+    check_shared_pipes(scenario.model, scenario.treatment_outfalls, run, findings)
     check_orders(scenario, run, orders_path, findings)
     return findings
 

@@ -52,10 +52,10 @@ class Scenario:
                           [self.model.links[name] for name in row["actuators"].upper().split()],
                           float(row["max_depth_m"])) for row in csv.DictReader(file)]
         self.sites = {site.name: site for site in sites}
-        treatment = {name.upper() for name in network.get("treatment", self.model.outfalls)}
+        self.treatment_outfalls = {name.upper() for name in network.get("treatment", self.model.outfalls)}
         other_outfalls = {name.upper() for name in network.get("other_outfalls", [])}
         overflows = {name.upper() for name in network.get("overflows", [])}
-        self.river_outfalls = self.model.outfalls - treatment - other_outfalls | overflows
+        self.river_outfalls = self.model.outfalls - self.treatment_outfalls - other_outfalls | overflows
         self.noise_m: float = document.get("sensors", {}).get("noise_m", DEFAULT_NOISE_M)
         self.tip_mm: float = document.get("sensors", {}).get("rain_tip_mm", DEFAULT_TIP_MM)
         hop_delay_s = document.get("radio", {}).get("hop_delay_s", DEFAULT_HOP_DELAY_S)

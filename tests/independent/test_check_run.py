@@ -206,6 +206,7 @@ ALTERATIONS = {
     "P4.4.runoff": edit_trace(
         "runoff", lambda rows: [row | {"flow_lps": 1.5 * float(row["flow_lps"])} for row in rows]),
     "P4.5.overflow_shares": set_columns("limits", overflow_share_lps=1e6),
+    "P4.7.shared_pipe": set_columns("holdings", flow_lps=10_000),
     "P4.loan_expiry": edit_trace("holdings", lambda rows: [
         row | {"flow_lps": 1e4} if int(row["time_ms"]) else row for row in rows]),
     "P1.left_to_model": set_columns("limits", is_left_to_model=1),
