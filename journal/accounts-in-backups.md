@@ -24,7 +24,7 @@ No single trace survives every loss, so there are three.
 | `--tls-cert` or `--proxy-key-file` on the command line of `watch` | the loss of everything. Logins from another machine need one of them, or a proxy |
 
 Requiring a login in every deployment would be complete, and would make a shadow pilot on one laptop start with an account. Staying closed until a historian denies having accounts would hide the page that says that the historian has stopped.
-So an old copy of the directory, served on plain loopback with no historian and no backup, is still open. That is in the known issues.
+That left an old copy of the directory open; [old-copy-needed-no-login](old-copy-needed-no-login.md) closed it.
 
 ## Who writes to the store
 

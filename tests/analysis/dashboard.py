@@ -61,7 +61,9 @@ def start_watcher(directory: Path, secret: str | None = None, port: int = 0) -> 
     with subprocess.Popen([PROGRAM, "watch", directory, "--port", str(port)], env=make_environment(secret),
                           stdout=subprocess.PIPE, text=True) as process:
         try:
-            yield Watcher(process)
+            watcher = Watcher(process)
+            wait_until(lambda: "cannot tell whether logins" not in watcher.send_request("/api/session")[1])
+            yield watcher
         finally:
             process.terminate()
     assert process.returncode == 0

@@ -11,6 +11,7 @@ import subprocess
 import sys
 import threading
 import tomllib
+import urllib.error
 import urllib.request
 from pathlib import Path
 
@@ -252,12 +253,20 @@ def running_pilot(pilot):
 
 @pytest.fixture
 def fetch_dashboard(pilot):
+    def is_serving() -> bool:
+        """Without accounts, `watch` answers 503 until a historian has answered it."""
+        try:
+            return bool(fetch("/api/session"))
+        except urllib.error.HTTPError as error:
+            return error.code != 503
+
     def fetch(path):
         if "watch" not in pilot.processes:
             process = subprocess.Popen([PROGRAM, "watch", pilot.deployment, "--port", "0"], text=True,
                                        stdout=subprocess.PIPE)
             pilot.processes["watch"] = process
             urls.append(process.stdout.readline().split()[-1])
+            wait_until(is_serving)
         with opener.open(urls[-1].rstrip("/") + path, timeout=TIMEOUT_S) as response:
             return response.read().decode()
     urls, opener = [], urllib.request.build_opener(urllib.request.ProxyHandler({}))

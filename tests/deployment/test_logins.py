@@ -277,14 +277,26 @@ def test_the_loss_of_every_copy_of_the_accounts_does_not_turn_logins_off(running
         give_order(url, "release", "crew")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="README.md, Known issues")
 def test_a_copy_from_before_the_first_account_requires_logins_without_a_historian(pilot, tmp_path):
     pilot.commission()
     old_copy = shutil.copytree(pilot.deployment, tmp_path / "copy")
     add_accounts(pilot.deployment, alice="operator")
     with start_watch(old_copy) as url:
-        if Client(url).send_request("/api/state")[0] == 200:
-            pytest.fail("the dashboard has answered without a login")
+        for path in ("/", "/api/state", "/metrics"):
+            status, text = Client(url).send_request(path)
+            assert status == 503 and "no historian" in text
+        pilot.start_program("historian")
+        wait_until(lambda: "alice" in run_command("account", "list", pilot.deployment) and
+                   Client(url).send_request("/api/state")[0] == 401)
+
+
+def test_a_watch_without_accounts_shows_that_its_historian_has_stopped(pilot):
+    pilot.commission()
+    pilot.start_program("historian")
+    with start_watch(pilot.deployment) as url:
+        wait_until(lambda: Client(url).send_request("/api/state")[0] == 200)
+        pilot.kill_program("historian")
+        wait_until(lambda: json.loads(Client(url).send_request("/api/state")[1])["phase"] == "stalled")
 
 
 def test_the_proxy_of_the_guide_makes_each_user_the_author_of_their_own_orders(running_pilot, tmp_path):

@@ -137,3 +137,30 @@ def test_a_watch_without_a_historians_file_says_that_its_copy_is_old(pilot: Pilo
         shutil.copy(hidden_path, installed_copy)
         wait_until(lambda: read_status(url, token)[0] == 200)
         assert "acknowledged" in send_lockout(url, "G_R2", token)
+
+
+def test_a_watch_without_accounts_shows_nothing_once_it_is_cut_off(pilot: Pilot) -> None:  # noqa: F811
+    commission_with_tokens(pilot)
+    installed_copy = copy_deployment(pilot, "installed")
+    address = pilot.read_config("historian")["program"]["address"]
+    with start_watch(installed_copy) as url:
+        wait_until(lambda: read_status(url, "")[0] == 200)
+        replace_text(installed_copy / "historian.toml", re.escape(address), f"{HOST}:7398")
+        wait_until(lambda: read_status(url, "")[0] == 503)
+        assert "cannot reach it" in read_status(url, "")[1]
+
+
+def test_a_list_of_urls_passes_a_watch_that_has_missed_the_account(pilot: Pilot) -> None:  # noqa: F811
+    commission_with_tokens(pilot, "first")
+    isolated_copy = copy_deployment(pilot, "isolated")
+    address = pilot.read_config("historian")["program"]["address"]
+    replace_text(isolated_copy / "historian.toml", re.escape(address), f"{HOST}:7398")
+    # Without a store, this `watch` cannot tell that it is cut off.
+    replace_text(isolated_copy / "historian.toml", r'/historian\.sqlite"', '/absent.sqlite"')
+    run_command("account", "add", pilot.deployment, "crew", "--role", "operator", "--no-password")
+    token = run_command("token", "add", pilot.deployment, "crew", "laptop").strip()
+    with start_watch(isolated_copy) as isolated_url, start_watch(pilot.deployment) as connected_url:
+        assert "acknowledged" in send_lockout(f"{isolated_url},{connected_url}", "G_R2", token)
+        for urls in (f"{isolated_url},{connected_url}", f"{isolated_url},http://{HOST}:7398"):
+            assert "token" in run_command("lockout", urls, "G_R6", token="wrong", status=2)
+    assert pilot.query("SELECT count(*) FROM orders") == [(1,)]

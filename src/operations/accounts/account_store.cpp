@@ -50,7 +50,10 @@ void write_login_marker(const std::filesystem::path& directory) {
 }
 
 AccountStore::AccountStore(const std::filesystem::path& directory)
-    : directory_(directory), path_(directory / "accounts.json"), exchange_(directory) {}
+    : directory_(directory),
+      path_(directory / "accounts.json"),
+      exchange_(directory),
+      has_contact_(!Deployment::is_deployment(directory)) {}
 
 std::shared_ptr<const Accounts> AccountStore::read_accounts() {
   const std::lock_guard lock(mutex_);
@@ -171,7 +174,7 @@ void AccountStore::update_replica_files(const ExchangeResult& result) {
 
 AccountStore::Contact AccountStore::get_contact() {
   const std::lock_guard lock(mutex_);
-  return {std::chrono::steady_clock::now() - contact_time_, isolation_cause_};
+  return {std::chrono::steady_clock::now() - contact_time_, isolation_cause_, has_contact_};
 }
 
 ExchangeResult AccountStore::synchronise_accounts() {
@@ -184,6 +187,7 @@ ExchangeResult AccountStore::synchronise_accounts() {
   merge_table(table);
   if (!result.is_isolated) {
     contact_time_ = std::chrono::steady_clock::now();
+    has_contact_ = true;
   }
   isolation_cause_ = result.isolation_cause;
   const bool lacks_marker =

@@ -44,6 +44,7 @@ class AccountStore {
     // Since a historian last answered synchronise_accounts, or since the construction.
     std::chrono::steady_clock::duration age;
     std::string_view isolation_cause;  // See ExchangeResult.
+    bool has_answered;                 // At least once. A directory that is no deployment needs no answer.
   };
   Contact get_contact();
 
@@ -65,6 +66,7 @@ class AccountStore {
   std::string file_error_;
   std::chrono::steady_clock::time_point contact_time_ = std::chrono::steady_clock::now();
   std::string_view isolation_cause_;
+  bool has_contact_;
   FaultLog file_faults_{"accounts"};
 };
 

@@ -87,6 +87,8 @@ HttpResponse AccessControl::handle_request(const HttpRequest& request) {
     }
     return make_json_response(format_json(clock));
   }
+  // Before the accounts, so that they are no older than it.
+  const AccountStore::Contact contact = store_.get_contact();
   std::shared_ptr<const Accounts> accounts;
   try {
     accounts = store_.read_accounts();
@@ -96,9 +98,20 @@ HttpResponse AccessControl::handle_request(const HttpRequest& request) {
                               "the server still works, and `stormmesh account list DIR` names the cause");
   }
   try {
-    return settings_.requires_logins || accounts->are_logins_required()
-               ? handle_with_accounts(request, *accounts)
-               : handle_without_accounts(request);
+    if (settings_.requires_logins || accounts->are_logins_required()) {
+      return handle_with_accounts(request, *accounts);
+    }
+    // The directory may be a copy from before the first account.
+    if (!contact.isolation_cause.empty()) {
+      throw Refusal(503, std::string(contact.isolation_cause));
+    }
+    if (!contact.has_answered || contact.age >= settings_.unconfirmed_read_timeout) {
+      throw Refusal(503,
+                    fmt::format("no historian has answered for {} s, so this `watch` cannot tell whether "
+                                "logins are required. Start a historian, and try again",
+                                std::chrono::duration_cast<std::chrono::seconds>(contact.age).count()));
+    }
+    return handle_without_accounts(request);
   } catch (const Refusal& refusal) {
     return make_refusal_response(request, refusal);
   }

@@ -2,6 +2,8 @@
 
 #include <condition_variable>
 
+#include "platform/support/input_error.h"
+
 namespace stormmesh {
 namespace {
 
@@ -23,12 +25,24 @@ void synchronise_once(AccountStore& store, FaultLog& faults) {
   }
 }
 
+bool lacks_accounts(AccountStore& store) {
+  try {
+    return !store.read_accounts()->are_logins_required();
+  } catch (const InputError&) {
+    return false;
+  }
+}
+
 }  // namespace
 
 std::jthread start_account_synchroniser(AccountStore& store) {
   FaultLog faults("copies of the accounts");
   store.run_continuously({});
   synchronise_once(store, faults);
+  // Without accounts nothing is served before an answer. The second exchange has a longer timeout.
+  if (!store.get_contact().has_answered && lacks_accounts(store)) {
+    synchronise_once(store, faults);
+  }
   return std::jthread([&store, faults](const std::stop_token& stop_token) mutable {
     store.run_continuously(stop_token);
     std::mutex mutex;

@@ -19,6 +19,11 @@ constexpr std::chrono::minutes kAnswerTimeout{5};
 constexpr int kMaxAttemptCount = 20;
 constexpr size_t kMaxMessageBytes = 2000;
 
+// Another `watch` may know an account, a token or a role that this one has missed.
+struct LoginError : InputError {
+  using InputError::InputError;
+};
+
 PageJson parse_response(const HttpClient::Response& response) {
   if (response.status == 200) {
     return PageJson::parse(response.body);
@@ -27,6 +32,9 @@ PageJson parse_response(const HttpClient::Response& response) {
       response.body.substr(0, std::min(response.body.find_first_of("\r\n"), kMaxMessageBytes));
   if (message.empty() || message.starts_with('<')) {
     message = fmt::format("a proxy answered with HTTP status {}", response.status);
+  }
+  if (response.status == 401 || response.status == 403) {
+    throw LoginError(message);
   }
   if (response.status >= 400 && response.status < 500 && response.status != 429 &&
       response.status != kMisdirectedStatus) {
@@ -118,6 +126,7 @@ WatchClient::WatchClient(const std::string& urls, const std::filesystem::path& a
 OrderReceipt WatchClient::send_order(const std::string& authorization, OperatorOrder& order,
                                      std::chrono::milliseconds acknowledgement_timeout) const {
   std::vector<std::string> errors;
+  bool may_be_stored = false;
   for (std::span servers(servers_); !servers.empty(); servers = servers.subspan(1)) {
     try {
       const auto [server, clock] = select_server(servers, authorization);
@@ -125,21 +134,33 @@ OrderReceipt WatchClient::send_order(const std::string& authorization, OperatorO
       const PageJson receipt = post_order(server, clock, authorization, order, acknowledgement_timeout);
       order.author = receipt.at("author");
       return {receipt.at("id"), parse_order_state(receipt.at("state")), receipt.at("warning")};
+    } catch (const LoginError& error) {
+      if (errors.empty() || errors.back() != error.what()) {
+        errors.emplace_back(error.what());
+      }
     } catch (const InputError& error) {
-      if (errors.empty()) {
+      if (!may_be_stored) {
         throw;
       }
       // The failed attempt may have been taken, so this is no refusal of the order.
       errors.emplace_back(error.what());
       break;
     } catch (const NoServerError& error) {
+      if (errors.empty()) {
+        throw;
+      }
       errors.emplace_back(error.what());
       break;
     } catch (const std::runtime_error& error) {
       errors.emplace_back(error.what());
+      may_be_stored = true;
     }
   }
-  throw std::runtime_error(fmt::format("{}", fmt::join(errors, ". At the next URL: ")));
+  const std::string message = fmt::format("{}", fmt::join(errors, ". At the next URL: "));
+  if (!may_be_stored) {
+    throw InputError(message);
+  }
+  throw std::runtime_error(message);
 }
 
 void WatchClient::change_password(const std::string& name, const std::string& password,
