@@ -1,6 +1,4 @@
 // A lockout at a dead site is unconfirmed until that site reports again.
-#include <gtest/gtest-spi.h>
-
 #include "orders/order_fixture.h"
 
 namespace stormmesh::test {
@@ -18,7 +16,7 @@ class ReturningRelay : public OrderFixture {
   }
 };
 
-TEST_F(ReturningRelay, KnownBugALockoutAtADeadSiteShowsAsConfirmed) {
+TEST_F(ReturningRelay, ALockoutAtADeadSiteStaysUnconfirmedUntilThatSiteReports) {
   network.loss = 0;
   lock_out("crew");
   network.run_for(600);
@@ -37,7 +35,10 @@ TEST_F(ReturningRelay, KnownBugALockoutAtADeadSiteShowsAsConfirmed) {
   }
   ASSERT_EQ(read_reachability(kRelay), Reachability::kReachable);
   ASSERT_FALSE(is_lockout_confirmed());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(confirmed_s, 0), "confirmed_s");
+  EXPECT_EQ(confirmed_s, 0);
+
+  target.is_cut_off = false;
+  EXPECT_TRUE(run_until([&] { return is_lockout_confirmed(); }));
 }
 
 }  // namespace

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include "core/protocol/status_frame.h"
-
 namespace stormmesh {
 
 std::optional<std::string_view> find_outage_name(const SiteStatus& status) {
@@ -15,11 +13,8 @@ std::optional<std::string_view> find_outage_name(const SiteStatus& status) {
 }
 
 bool is_reporting(const SiteStatus& status) {
-  // A relay's report ends an outage before any status does, also for a dead site behind that relay.
-  const bool predates_return =
-      !status.is_complete && status.returned_ms > status.time_ms.value_or(0) + 2 * kFastStatusPeriodMs;
   return status.time_ms && status.catch_up_stage >= CatchUpStage::kReporting && !find_outage_name(status) &&
-         !status.is_retired && !predates_return;
+         !status.is_retired && !status.predates_return();
 }
 
 bool is_spill_observed(const SiteStatus& status) {

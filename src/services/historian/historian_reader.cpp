@@ -136,8 +136,9 @@ std::vector<ActiveOrderStatus> HistorianReader::describe_active_orders(
       // A site that cannot log cannot report a change of its latch.
       const bool is_unreported = order.action == OrderAction::kLockout &&
                                  (status.alarm_bits & get_alarm_bit(AlarmCode::kLogFailure)) != 0;
-      if (status.reachability != Reachability::kReachable || catalogue.at(actuator.site).is_retired ||
-          is_unreported || !reads_order_registers(status.mode, status.alarm_bits) ||
+      if (status.reachability != Reachability::kReachable || status.predates_return() ||
+          catalogue.at(actuator.site).is_retired || is_unreported ||
+          !reads_order_registers(status.mode, status.alarm_bits) ||
           are_reports_outdated(actuators, actuator.site, row.status.progress.value_or(UploadProgress{}))) {
         order.obstacle = OrderObstacle::kUnreachable;
       } else if (order.action == OrderAction::kOverride) {

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "core/protocol/status_entry.h"
+#include "core/protocol/status_frame.h"
 #include "services/historian/meters/meter_ledger.h"
 #include "services/historian/orders/active_orders.h"
 #include "services/historian/orders/stored_order.h"
@@ -88,6 +89,11 @@ struct SiteStatus {
   CatchUpStage catch_up_stage = CatchUpStage::kComplete;
   RecordKey replicated_key;  // Its later records are provisional; see ReplicatedKeys.
   bool is_retired = false;   // Removed from its deployment, or revoked. Only the dashboard sets it.
+
+  // A relay's report ends an outage before any status does, also for a dead site behind that relay.
+  bool predates_return() const {
+    return !is_complete && returned_ms > time_ms.value_or(0) + 2 * kFastStatusPeriodMs;
+  }
 };
 
 struct StatusSample {
