@@ -18,7 +18,7 @@ ALARM_NAMES = ["flood", "spill", "down", "internal_error", "hardware_trip", "hig
 
 
 class StubHandler(http.server.BaseHTTPRequestHandler):
-    """Serves `server.state`, passes other GET requests to `server.watcher`, and drops POST requests."""
+    """Serves `server.state`, passes other GET requests to `server.watcher`, and fails POST requests."""
 
     def do_GET(self):
         if self.server.is_stopped:
@@ -38,6 +38,9 @@ class StubHandler(http.server.BaseHTTPRequestHandler):
 
     def do_POST(self):
         self.close_connection = True
+        if self.server.proxy_status:
+            self.rfile.read(int(self.headers["Content-Length"]))
+            self.send_error(self.server.proxy_status)
 
 
 def make_alarm(name, site):
@@ -58,6 +61,7 @@ def server(mesh_run):
         server.history_changes = {}
         server.session_changes = {}
         server.is_stopped = False
+        server.proxy_status = None
         server.url = f"http://127.0.0.1:{server.server_port}/"
         alarms = [make_alarm(name, site) for name in ALARM_NAMES for site in range(24)]
         server.state = watcher.read_state() | {"phase": "running", "alarms": alarms}
@@ -125,7 +129,9 @@ def test_the_spill_of_an_outfall_whose_logger_is_down_is_a_lower_bound(page, ser
     assert "at least" in tile and "1 outfall unknown" in tile
 
 
-def test_a_lost_connection_is_explained_and_leaves_no_receipt(page, server):
+@pytest.mark.parametrize("proxy_status", [None, 502])
+def test_a_lost_connection_is_explained_and_leaves_no_receipt(page, server, proxy_status):
+    server.proxy_status = proxy_status
     page.open(server.url)
     page.search_asset(SITE_NAME)
     review_order(page, "lockout")

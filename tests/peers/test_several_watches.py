@@ -9,8 +9,11 @@ import socketserver
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Iterator
 from pathlib import Path
+
+import pytest
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 from analysis.dashboard import start_watcher  # noqa: E402
@@ -68,13 +71,17 @@ def test_a_release_by_name_passes_a_balancing_proxy(pilot: Pilot) -> None:  # no
                 assert "acknowledged" in require_order(action, url, token)
 
 
-def test_a_lockout_goes_to_the_next_url_if_a_watch_reaches_no_historian(pilot: Pilot) -> None:  # noqa: F811
+@pytest.mark.parametrize("wait_s", [0, TIMEOUT_S / 2])
+def test_a_lockout_goes_to_the_next_url_if_a_watch_reaches_no_historian(
+        pilot: Pilot, wait_s: float) -> None:  # noqa: F811
     token = start_pilot(pilot)
     machine = shutil.copytree(pilot.deployment, pilot.path / "machine-1",
                               ignore=shutil.ignore_patterns("*.sqlite*", "state"))
     replace_text(machine / "historian.toml", rf'{HOST}:7\d+"', f'{HOST}:7399"')
     with start_watcher(machine) as cut_off, start_watcher(pilot.deployment) as healthy:
-        require_order("lockout", f"{cut_off.url},{healthy.url}", token, wait_s=0)
+        start_s = time.monotonic()
+        require_order("lockout", f"{cut_off.url},{healthy.url}", token, wait_s)
+        assert time.monotonic() - start_s < TIMEOUT_S / 2
     wait_until(lambda: pilot.query("SELECT 1 FROM orders WHERE acknowledged_ms IS NOT NULL"))
 
 

@@ -3,6 +3,7 @@
 // Boost 1.74's Asio uses std::exchange without including this header.
 #include <utility>
 //
+#include <algorithm>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
@@ -107,6 +108,23 @@ HttpClient::HttpClient(const std::string& url, std::filesystem::path authority_p
   }
 }
 
+std::vector<HttpClient> HttpClient::split_by_address() const {
+  asio::io_context context;
+  error_code ignored;  // send_request reports it.
+  std::vector<HttpClient> clients;
+  size_t v4_count = 0;
+  for (const auto& entry : asio::ip::tcp::resolver(context).resolve(host_, port_, ignored)) {
+    const std::string address = entry.endpoint().address().to_string();
+    if (std::ranges::count(clients, address, &HttpClient::address_) == 0) {
+      HttpClient& client = clients.emplace_back(*this);
+      client.address_ = address;
+      client.url_ = fmt::format("{} at {}", url_, address);
+      v4_count += entry.endpoint().address().is_v4() ? 1 : 0;
+    }
+  }
+  return v4_count > 1 || clients.size() - v4_count > 1 ? clients : std::vector{*this};
+}
+
 HttpClient::Response HttpClient::send_request(std::string_view path, const std::string& authorization,
                                               const std::string& body,
                                               std::chrono::milliseconds timeout) const {
@@ -122,7 +140,8 @@ HttpClient::Response HttpClient::send_request(std::string_view path, const std::
   boost::beast::ssl_stream<tcp_stream> tls_stream(context, tls_context);
   tcp_stream& stream = tls_stream.next_layer();
   try {
-    const auto endpoints = asio::ip::tcp::resolver(context).resolve(host_, port_);
+    const auto endpoints =
+        asio::ip::tcp::resolver(context).resolve(address_.empty() ? host_ : address_, port_);
     connect_to_first_server(context, stream, endpoints);
     if (is_tls_) {
       set_server_name(tls_stream.native_handle(), host_);

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <filesystem>
 #include <string>
+#include <vector>
 
 namespace stormmesh {
 
@@ -25,12 +26,17 @@ class HttpClient {
   Response send_request(std::string_view path, const std::string& authorization, const std::string& body,
                         std::chrono::milliseconds timeout) const;
 
+  // One client for each address of the host, if two have the same IP version. Otherwise this client alone,
+  // since a single server often has an address of each version.
+  std::vector<HttpClient> split_by_address() const;
+
  private:
   std::string url_;
   std::filesystem::path authority_path_;
   bool is_tls_ = false;
   std::string host_header_;
   std::string host_;
+  std::string address_;  // If set, the only address of `host_` that is used.
   std::string port_;
   std::string path_prefix_;
 };

@@ -80,6 +80,7 @@ OrderCommand parse_order_request(const std::string& body, const Login& login) {
     if (order.action == OrderAction::kRelease) {
       order.owner = request.value("owner", "");
     }
+    order.has_fallback = request.value("has_fallback", false);
     authorise_order(login, order);
     validate_author(order.author);
     // Nothing else shows how long a browser, a proxy or a socket has held the request.

@@ -3,6 +3,7 @@
 #include <optional>
 #include <span>
 #include <sstream>
+#include <utility>
 
 #include "operations/accounts/credentials.h"
 #include "operations/dashboard/http_credentials.h"
@@ -17,6 +18,9 @@ constexpr std::chrono::seconds kClockTimeout{5};
 constexpr std::chrono::minutes kAnswerTimeout{5};
 // A proxy that chooses among three servers at random then misses one in 3,000 commands.
 constexpr int kMaxAttemptCount = 20;
+// A `watch` waits 15 s for each of up to three historians. One that fails later may have been paused while
+// its override acted.
+constexpr std::chrono::minutes kMaxOverrideRepeatDelay{1};
 constexpr size_t kMaxMessageBytes = 2000;
 
 // Another `watch` may know an account, a token or a role that this one has missed.
@@ -45,6 +49,13 @@ PageJson parse_response(const HttpClient::Response& response) {
 
 struct NoServerError : std::runtime_error {
   using runtime_error::runtime_error;
+};
+
+// The `watch` has not answered an order, which may therefore have acted, and have been replaced since.
+struct NoAnswerError : std::runtime_error {
+  explicit NoAnswerError(std::string_view cause)
+      : runtime_error(fmt::format(
+            "{}. The order may or may not be stored, so do not rely on it; send it again", cause)) {}
 };
 
 // The first server that answers, and its clock. One that reaches no historian is the last choice.
@@ -88,6 +99,7 @@ PageJson post_order(const HttpClient& server, const PageJson& clock, const std::
                    {"order", order.target_id},
                    {"owner", order.owner},
                    {"given", describe_given_time(clock, age_us)},
+                   {"has_fallback", order.has_fallback},
                    {"wait_s", std::chrono::duration<double>(acknowledgement_timeout).count()}});
   HttpClient::Response response{.status = kMisdirectedStatus};
   try {
@@ -96,8 +108,10 @@ PageJson post_order(const HttpClient& server, const PageJson& clock, const std::
                                      acknowledgement_timeout + kAnswerTimeout);
     }
   } catch (const std::runtime_error& error) {
-    throw std::runtime_error(fmt::format(
-        "{}. The order may or may not be stored, so do not rely on it; send it again", error.what()));
+    throw NoAnswerError(error.what());
+  }
+  if (response.status == 502 || response.status == 504) {
+    throw NoAnswerError(fmt::format("a proxy answered with HTTP status {}", response.status));
   }
   return parse_response(response);
 }
@@ -119,18 +133,33 @@ WatchClient::WatchClient(const std::string& urls, const std::filesystem::path& a
   for (std::string url; std::getline(list, url, ',');) {
     servers_.emplace_back(url, authority_path);
   }
+  if (servers_.size() == 1) {
+    servers_ = servers_.front().split_by_address();
+  }
 }
 
-// Each `watch` gives the order another id. A second lockout or override replaces the first, and a second
-// release ends no more than the first.
+// Each `watch` gives the order another id. A second lockout replaces the first, and a second release ends no
+// more than the first. A second override would undo any order that has followed the first.
 OrderReceipt WatchClient::send_order(const std::string& authorization, OperatorOrder& order,
                                      std::chrono::milliseconds acknowledgement_timeout) const {
+  using std::chrono::steady_clock;
+  const steady_clock::time_point end_time = steady_clock::now() + acknowledgement_timeout;
+  const bool is_override = order.action == OrderAction::kOverride;
   std::vector<std::string> errors;
-  bool may_be_stored = false;
-  for (std::span servers(servers_); !servers.empty(); servers = servers.subspan(1)) {
+  std::optional<steady_clock::time_point> stored_time;  // Of the first attempt that may have been stored.
+  std::span<const HttpClient> servers(servers_);
+  // The first server that gave up early. It waits in full if none of the others can.
+  std::span<const HttpClient> waiting_server;
+  while (!servers.empty()) {
+    steady_clock::time_point attempt_time;
     try {
       const auto [server, clock] = select_server(servers, authorization);
       servers = servers.subspan(&server - servers.data());
+      attempt_time = steady_clock::now();
+      if (is_override && stored_time && attempt_time > *stored_time + kMaxOverrideRepeatDelay) {
+        break;
+      }
+      order.has_fallback = servers.size() > 1;
       const PageJson receipt = post_order(server, clock, authorization, order, acknowledgement_timeout);
       order.author = receipt.at("author");
       return {receipt.at("id"), parse_order_state(receipt.at("state")), receipt.at("warning")};
@@ -139,7 +168,7 @@ OrderReceipt WatchClient::send_order(const std::string& authorization, OperatorO
         errors.emplace_back(error.what());
       }
     } catch (const InputError& error) {
-      if (!may_be_stored) {
+      if (!stored_time) {
         throw;
       }
       // The failed attempt may have been taken, so this is no refusal of the order.
@@ -150,14 +179,25 @@ OrderReceipt WatchClient::send_order(const std::string& authorization, OperatorO
         throw;
       }
       errors.emplace_back(error.what());
-      break;
+      servers = servers.last(1);
+    } catch (const NoAnswerError& error) {
+      errors.emplace_back(error.what());
+      stored_time = stored_time.value_or(attempt_time);
+      if (is_override) {
+        break;
+      }
     } catch (const std::runtime_error& error) {
       errors.emplace_back(error.what());
-      may_be_stored = true;
+      stored_time = stored_time.value_or(attempt_time);
+      waiting_server = waiting_server.empty() && order.has_fallback ? servers.first(1) : waiting_server;
+    }
+    servers = servers.subspan(1);
+    if (servers.empty() && steady_clock::now() < end_time) {
+      servers = std::exchange(waiting_server, {});
     }
   }
   const std::string message = fmt::format("{}", fmt::join(errors, ". At the next URL: "));
-  if (!may_be_stored) {
+  if (!stored_time) {
     throw InputError(message);
   }
   throw std::runtime_error(message);

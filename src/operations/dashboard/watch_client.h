@@ -15,7 +15,7 @@ namespace stormmesh {
 class WatchClient {
  public:
   // `urls` are separated by commas. A request goes to the first that answers, and an order that fails
-  // there to the next.
+  // there to the next. A single URL stands for each server that has its name.
   WatchClient(const std::string& urls, const std::filesystem::path& authority_path);
 
   // As send_order. `authorization` is the header's value. Sets the author of `order` from the answer.

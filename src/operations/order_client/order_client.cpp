@@ -55,8 +55,10 @@ OrderReceipt send_order(OrderLink& link, const OperatorOrder& order,
   int64_t queued_us = start_us;  // When the order last waited behind others for a gateway's copy.
   const auto has_timed_out = [&] {
     const int64_t now_us = read_monotonic_us();
-    return (now_us - start_us) / 1000 >= acknowledgement_timeout.count() &&
-           ((answer && answer->is_replicated) || now_us - queued_us >= timeout_us);
+    const bool has_waited = (now_us - start_us) / 1000 >= acknowledgement_timeout.count();
+    return answer && answer->is_replicated
+               ? has_waited
+               : (has_waited || order.has_fallback) && now_us - queued_us >= timeout_us;
   };
   for (int64_t retry_us = 0; !exchange.is_finished() && !has_timed_out();) {
     if (!(answer && answer->is_replicated) && is_cancelled()) {

@@ -25,6 +25,8 @@ struct OperatorOrder {
   bool is_age_known = true;  // unless this is false.
   int64_t prior_age_us = 0;  // At the start of `age_timer`, for an order that another program has passed on.
   bool has_login = false;    // Set by authorise_order.
+  // Its client can try another `watch`, so the wait for its acknowledgement prolongs none for its durability.
+  bool has_fallback = false;
 };
 
 struct OrderReceipt {

@@ -6,6 +6,8 @@ const READ_TIMEOUT_S = 10;
 const WRITE_TIMEOUT_S = 60;
 /** A balancing proxy has passed an order to another server than the one whose clock it has. */
 const MISDIRECTED_STATUS = 421;
+/** A proxy has had no answer from the server. */
+const GATEWAY_STATUSES = [502, 504];
 const MAX_ATTEMPT_COUNT = 20;
 const CONNECTION_ADVICE = "Check the network, and that stormmesh watch is running.";
 
@@ -35,6 +37,11 @@ async function sendRequest<Result>(
     throw new Error(`The dashboard's server ${cause}. ${advice}`);
   }
   if (!response.ok) {
+    if (response.status >= 500 && (GATEWAY_STATUSES.includes(response.status) || /^\s*(<|$)/.test(text))) {
+      throw new Error(
+        `The dashboard's server cannot be reached: a proxy answered with status ${response.status}. ${advice}`,
+      );
+    }
     const message = `${text.charAt(0).toUpperCase()}${text.slice(1).trim()}.`;
     if (response.status === 401) {
       throw new LoginError(message);
