@@ -52,3 +52,17 @@ There the planted bug fails 14 of 20 seeds, and the fixed code none of 250, with
 Such a route now ends, and its pipes are not checked; `test_a_pump_whose_discharge_can_return_to_its_well_is_audited` shows it.
 
 **Tests.** `tests/evaluation/test_shared_pipes.py` (all five fail at c8044460), `RandomFaults.P4HoldsAtSharedPipes`, and `GrantCheckerTest.BranchesHoldNoMoreThanAPipeThatTheyShare`.
+
+## A check without the audit's code
+
+`tests/independent/shared_pipe_checks.py` takes each conduit that is a bridge of the network and lies between two or more branches and their parent. It sums their allocations after each change,
+against Manning's flow from the rim plus P4's tolerance. It checks no pipe inside a loop, and no runoff. These are runs of aaf836dc.
+
+| runs | with such a pipe | sums checked | over the capacity | loans |
+| --- | --: | --: | --: | --: |
+| 100 seeds of the family `shared-pipes`, under faults | 78 | 42,580 | 0 | 2,840 |
+| 100 `mixed` towns of 60 sites; half with unrestricted storage, and half with default sites | 46 | 17,049 | 0 | 10,748 |
+| the 30 public models, with default sites and unrestricted storage | 7 | 113 | 0 | 4 |
+| the first 20 of those seeds on c8044460 | | | 301, in 12 seeds | |
+
+The public models show little: they made almost no loans, and 27 of their pipes have a shape or a node that the checker cannot read, and were skipped.

@@ -24,8 +24,8 @@ def find_bridges(model: Model, outfalls: set[str]) -> dict[str, dict[str, Link]]
                 queue.append(other)
             elif link.name not in tree_links:
                 loop_names |= route_names[node] ^ route_names[other]
-    return {node: {name: tree_links[name] for name in names - loop_names}
-            for node, names in route_names.items()}
+    return {node: {name: tree_links[name] for name in route_names.get(node, set()) - loop_names}
+            for node in model.nodes}
 
 
 def compute_pipe_capacity_lps(model: Model, pipe: Link) -> float:
