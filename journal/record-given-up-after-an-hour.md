@@ -8,4 +8,21 @@
 
 **Test.** `BadSector.ARecordThatHasBecomeAGapArrivesOnceItIsReadable`. The same scenario was seen to fail without the fix.
 
-**Left open.** There is one such cursor, and it is only in RAM. So the gap stays after a reboot (`BadSector.KnownBugARecordThatHasBecomeAGapNeverArrivesAfterAReboot`), or if earlier slots are still unreadable. Storing it would change the format of the site's disk.
+## After a reboot
+
+The cursor was only in RAM, so a reboot kept the gap for good, although a power cycle is a likely way for a card to recover.
+The keys before and after the range are now an entry of the superblock, from which each boot restores the cursor. The entry has its own checksum seed, and lies in bytes that no release since 839d36b uses.
+So an older disk reads as having none, and nothing needs a migration.
+
+| option | verdict |
+| --- | --- |
+| hold back the stored checkpoints while a slot is hidden | After one lap, a boot would find its ring full and could log nothing until a receipt came. |
+| the historian asks again for its gaps after each boot | A request names only a start, so the site would resend up to a week. |
+| an entry of the superblock (chosen) | 20 bytes of disk, and no RAM. |
+
+**Cost.** The entry is never cleared. Each later boot of that site searches its ring twice, and resends those few records until the ring has lapped them.
+
+**Tests.** `GapAcrossBoots.ARecordThatHasBecomeAGapArrivesOnceItIsReadable` was seen to fail without the fix. `BadSector.ABootResendsNothingOnceTheRingHasLappedARecordThatBecameAGap` guards the stale entry.
+
+**Left open.** There is one cursor. A second range is not sent if it is given up while the first is still unreadable, or if a boot had to skip slots at the ring's end within the last lap:
+`BadSector.KnownBugASecondGapStaysWhileTheFirstIsUnreadable`.

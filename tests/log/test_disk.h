@@ -78,6 +78,7 @@ class TestDisk final : public Disk {
   std::vector<uint8_t> bytes;
   uint64_t unreadable_offset = UINT64_MAX;
   uint64_t unreadable_size = 1;
+  uint64_t second_unreadable_offset = UINT64_MAX;  // Of one byte.
   bool fails_unreadable_writes = false;
   uint64_t unwritable_page_offset = INT64_MAX;  // It can be read.
   bool caches_unwritable_page = false;          // Reads return what a failed write has left in memory.
@@ -90,7 +91,8 @@ class TestDisk final : public Disk {
 
  private:
   bool is_unreadable(uint64_t offset, size_t size) const {
-    return unreadable_offset < offset + size && unreadable_offset + unreadable_size > offset;
+    return (unreadable_offset < offset + size && unreadable_offset + unreadable_size > offset) ||
+           (offset <= second_unreadable_offset && second_unreadable_offset < offset + size);
   }
 
   std::vector<std::pair<uint64_t, std::vector<uint8_t>>> undo_log_;

@@ -149,13 +149,56 @@ TEST_F(BadSector, ARecordThatHasBecomeAGapArrivesOnceItIsReadable) {
   EXPECT_EQ(network.read_records(kTarget).at(sequence - 1).record.kind, RecordKind::kMode);
 }
 
-TEST_F(BadSector, KnownBugARecordThatHasBecomeAGapNeverArrivesAfterAReboot) {
+// The parameter is the count of boots that still cannot read the record.
+class GapAcrossBoots : public BadSector, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(, GapAcrossBoots, testing::Values(0, 2));
+
+TEST_P(GapAcrossBoots, ARecordThatHasBecomeAGapArrivesOnceItIsReadable) {
   log_unsent_records();
   const uint32_t sequence = target.log->get_last_key().sequence - 5;
   target.disk.unreadable_offset = get_record_offset(sequence);
   expect_log_after(2 * 3600);
+  for (int count = 0; count < GetParam(); ++count) {
+    target.boot();
+    expect_log_after(1800);
+  }
+  ASSERT_EQ(network.read_records(kTarget).at(sequence - 1).record.kind, RecordKind::kGap);
   target.disk.unreadable_offset = UINT64_MAX;
+  // The second boot sends a duplicate.
+  for (int count = 0; count < 2; ++count) {
+    target.boot();
+    expect_log_after(1800);
+    EXPECT_EQ(network.read_records(kTarget).at(sequence - 1).record.kind, RecordKind::kMode);
+    EXPECT_FALSE(target.log->has_hidden_slots());
+  }
+  expect_complete_log();
+  EXPECT_THAT(HistorianReader(network.get_database_path()).read_conflicts(), IsEmpty());
+}
+
+TEST_F(BadSector, ABootResendsNothingOnceTheRingHasLappedARecordThatBecameAGap) {
+  log_unsent_records();
+  const uint32_t sequence = target.log->get_last_key().sequence - 5;
+  target.disk.unreadable_offset = get_record_offset(sequence);
+  expect_log_after(2 * 3600);
+  target.command_probability = 0.5;
+  while (target.log->get_last_key().sequence < sequence + kCapacity + 100) {
+    network.run_for(600);
+  }
+  target.command_probability = 0;
   target.boot();
+  expect_log_after(1800);
+  EXPECT_FALSE(target.log->has_hidden_slots());
+  expect_complete_log();
+}
+
+TEST_F(BadSector, KnownBugASecondGapStaysWhileTheFirstIsUnreadable) {
+  log_unsent_records();
+  const uint32_t sequence = target.log->get_last_key().sequence - 3;
+  target.disk.unreadable_offset = get_record_offset(sequence - 4);
+  target.disk.second_unreadable_offset = get_record_offset(sequence);
+  expect_log_after(4 * 3600);
+  target.disk.second_unreadable_offset = UINT64_MAX;
   expect_log_after(1800);
   const RecordKind stored_kind = network.read_records(kTarget).at(sequence - 1).record.kind;
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(stored_kind, RecordKind::kGap), "stored_kind");

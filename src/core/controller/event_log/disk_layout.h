@@ -20,6 +20,7 @@ inline constexpr uint64_t kLockoutCopyOffset = 64;
 inline constexpr uint64_t kCalibrationOffset = kSectorSize / 2;
 // Releases up to 839d36b kept pumps' starts in the 128 bytes before the next entry.
 inline constexpr uint64_t kDriftVerdictOffset = kSectorSize * 7 / 8;
+inline constexpr uint64_t kHiddenRangeOffset = kDriftVerdictOffset - 32;
 inline constexpr uint64_t kPlcStartCountOffset = kDriftVerdictOffset - 8;
 inline constexpr uint64_t kSensorVerdictOffset = kDriftVerdictOffset + 16;
 inline constexpr uint64_t kSpikeVerdictOffset = kSensorVerdictOffset + 16;

@@ -17,6 +17,11 @@ constexpr uint32_t kMaxDamagedSlotCount = 160;
 // Those, and the slots before the ring's end that are too few for a group.
 constexpr uint32_t kMaxSkippedSlotCount = 192;
 
+// The superblock's entry for hide_slots: the keys before and after the hidden records.
+constexpr uint32_t kHiddenRangeSeed = 0x48494401;  // "HID", version 1.
+using HiddenRangeEntry = std::array<uint8_t, kChecksumSize + 2 * sizeof(RecordKey)>;
+static_assert(kHiddenRangeOffset + sizeof(HiddenRangeEntry) <= kPlcStartCountOffset);
+
 }  // namespace
 
 EventLog::Ring::Ring(const SiteConfig& config, Disk& site_disk, uint32_t epoch, RecordKey synced_key)
@@ -71,6 +76,7 @@ bool EventLog::recover() {
   const RecordKey released_key = std::min(stored_released_key.value_or(RecordKey{}), last_key_);
   ring_.acknowledged = find_cursor_after(std::clamp(acknowledged_key, released_key, last_key_));
   ring_.released_position = std::min(find_cursor_after(released_key).position, ring_.acknowledged.position);
+  restore_hidden_slots();
   return true;
 }
 
@@ -154,6 +160,31 @@ bool EventLog::find_end(RecordKey acknowledged_key) {
 void EventLog::note_hidden_slots(uint64_t boot_position, RecordKey boot_key, RecordKey named_key) {
   ring_.hidden = {boot_position - std::min(kMaxDamagedSlotCount, ring_.capacity / 2), named_key};
   ring_.hidden_end = {boot_position + 1, boot_key};
+}
+
+// The next commit syncs the entry.
+void EventLog::hide_slots(const LogCursor& start, const LogCursor& end) {
+  if (has_hidden_slots()) {
+    return;
+  }
+  ring_.hidden = start;
+  ring_.hidden_end = end;
+  HiddenRangeEntry entry;
+  WireWriter writer{std::span(entry).subspan<kChecksumSize>()};
+  writer.write(start.previous_key);
+  writer.write(end.previous_key);
+  write_superblock_entry(ring_.disk, kHiddenRangeOffset, entry, kHiddenRangeSeed);
+}
+
+// Once the ring has lapped the records, both keys give the same position, and the range is empty.
+void EventLog::restore_hidden_slots() {
+  if (HiddenRangeEntry entry;
+      !has_hidden_slots() &&
+      read_superblock_entry(ring_.disk, kHiddenRangeOffset, entry, kHiddenRangeSeed) == EntryState::kIntact) {
+    WireReader reader{std::span(entry).subspan<kChecksumSize>()};
+    ring_.hidden = find_cursor_after(reader.read<RecordKey>());
+    ring_.hidden_end = find_cursor_after(reader.read<RecordKey>());
+  }
 }
 
 std::optional<Record> EventLog::read_hidden_record(LogCursor& cursor) const {

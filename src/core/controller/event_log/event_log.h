@@ -112,12 +112,8 @@ class EventLog {
   std::optional<Record> read_hidden_record(LogCursor& cursor) const;
   LogCursor& get_hidden_cursor() { return ring_.hidden; }
   // Makes them give the records after `start` and before the key of `end`, unless they have others to give.
-  void hide_slots(const LogCursor& start, const LogCursor& end) {
-    if (!has_hidden_slots()) {
-      ring_.hidden = start;
-      ring_.hidden_end = end;
-    }
-  }
+  // Each later boot gives them again, until the ring has lapped them.
+  void hide_slots(const LogCursor& start, const LogCursor& end);
   // Notes that the next hop has reported the records before `cursor` committed, so that a reboot does not
   // upload them again. A relay may lie, so this frees nothing.
   void acknowledge(const LogCursor& cursor);
@@ -171,6 +167,7 @@ class EventLog {
   bool is_slot_stale(uint64_t position, RecordKey key, const Record& later_record) const;
   uint32_t count_empty_slots(uint32_t first_index);
   void note_hidden_slots(uint64_t boot_position, RecordKey boot_key, RecordKey named_key);
+  void restore_hidden_slots();
   uint32_t get_max_skipped_count() const;
   bool probe_slot(uint64_t position, bool tests_write);
   bool skip_bad_slots(bool tests_writes);

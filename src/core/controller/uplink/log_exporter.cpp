@@ -8,7 +8,7 @@ namespace {
 // The historian repeats a request until records arrive, which may take this long.
 constexpr int64_t kMinResendIntervalMs = 600'000;
 // A record that stays unreadable for this long is given up, so that the later ones can enter the historian's
-// view and the ring can be freed. It is still sent if it becomes readable before a reboot or the next lap.
+// view and the ring can be freed. It is still sent if it becomes readable before the next lap.
 constexpr int64_t kUnreadableRecordTimeoutMs = 3'600'000;
 // A failing sector may take long to answer.
 constexpr int64_t kHiddenReadPeriodMs = 300'000;
