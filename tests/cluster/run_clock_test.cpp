@@ -62,5 +62,23 @@ TEST(RunClockTest, ScalesTimeFromTheStartBySpeed) {
   EXPECT_GE(wait_us, 1'000'000 - elapsed_us);
 }
 
+TEST(RunClockTest, RunsAtTheDrainSpeedAfterItsSlowdown) {
+  const auto page = test::make_reference_clock_page();
+  const RunClock clock(page);
+  page->speed = 1000;
+  page->slowdown_s = 3000;
+  EXPECT_EQ(clock.get_speed(), 1000);
+  EXPECT_EQ(clock.compute_elapsed_us(2'000'000), 2'000'000);
+  EXPECT_EQ(clock.compute_elapsed_us(3'040'000), 5'000'000);
+  const int64_t before_us = clock.read().time_us;
+  page->start_us = before_us - 5'000'000;
+  const int64_t simulated_ms = clock.read_simulated_ms();
+  EXPECT_GE(simulated_ms, 3'040'000);
+  EXPECT_LE(simulated_ms, 3'040'000 + (clock.read().time_us - before_us) * 20 / 1000);
+  EXPECT_EQ(clock.get_speed(), 20);
+  page->speed = 10;
+  EXPECT_EQ(clock.compute_elapsed_us(3'040'000), 304'000'000);
+}
+
 }  // namespace
 }  // namespace stormmesh::cluster

@@ -52,7 +52,6 @@ def test_machine_that_cannot_keep_up_says_so_and_keeps_p1_to_p4(workspace):
     assert summary["log"]["undrained_sites"] == []
 
 
-@pytest.mark.xfail(strict=False, reason="README.md, Known issues")
 def test_machine_that_cannot_keep_up_with_modbus_does_not_call_p2_broken(workspace):
     launcher = workspace.launch("--io", "modbus", "--wait-s", 5, speed=100_000, duration_h=1)
     launcher.process.wait(TIMEOUT_S)

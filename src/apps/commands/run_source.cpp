@@ -31,7 +31,7 @@ class RunSource final : public WatchSource {
     if (clock.is_finished()) {
       return std::nullopt;
     }
-    return clock.has_start() ? LiveClock{std::max<int64_t>(0, clock.read_simulated_ms()), page->speed,
+    return clock.has_start() ? LiveClock{std::max<int64_t>(0, clock.read_simulated_ms()), clock.get_speed(),
                                          std::abs(clock.measure_launcher_silence_us()) / 1e6}
                              : LiveClock{.has_started = false};
   }

@@ -14,7 +14,21 @@ ClockReading read_page(const ClockPage& page, int64_t monotonic_us) {
   return {monotonic_us + page.offset_us, error_us};
 }
 
+double get_slowdown_ms(const ClockPage& page) {
+  return page.slowdown_s == 0 ? INFINITY : 1000.0 * page.slowdown_s;
+}
+
+// How many times slower than `speed` the clock runs after the slowdown.
+double compute_slowdown_factor(const ClockPage& page) {
+  return std::max(1.0, page.speed / ClockPage::kDrainSpeed);
+}
+
 }  // namespace
+
+double RunClock::get_speed() const {
+  const bool is_slowed = static_cast<double>(read_simulated_ms()) >= get_slowdown_ms(*page_);
+  return page_->speed / (is_slowed ? compute_slowdown_factor(*page_) : 1);
+}
 
 ClockReading RunClock::read() const { return read_page(*page_, read_monotonic_us()); }
 
@@ -22,12 +36,19 @@ int64_t RunClock::read_simulated_ms() const {
   if (!has_start()) {
     return -ClockPage::kNotStarted;
   }
-  return std::floor(static_cast<double>(read().time_us - page_->start_us) * page_->speed / 1000);
+  const double full_speed_ms = static_cast<double>(read().time_us - page_->start_us) * page_->speed / 1000;
+  const double early_ms = std::min(full_speed_ms, get_slowdown_ms(*page_));
+  return std::floor(early_ms + (full_speed_ms - early_ms) / compute_slowdown_factor(*page_));
+}
+
+int64_t RunClock::compute_elapsed_us(int64_t time_ms) const {
+  const double early_ms = std::min(static_cast<double>(time_ms), get_slowdown_ms(*page_));
+  const double late_ms = static_cast<double>(time_ms) - early_ms;
+  return std::ceil((early_ms + late_ms * compute_slowdown_factor(*page_)) * 1000 / page_->speed);
 }
 
 int64_t RunClock::read_wait_us(int64_t time_ms) const {
-  const int64_t elapsed_us = std::ceil(static_cast<double>(time_ms) * 1000 / page_->speed);
-  return page_->start_us + elapsed_us - read().time_us;
+  return page_->start_us + compute_elapsed_us(time_ms) - read().time_us;
 }
 
 void adjust_clock(ClockPage& page, int64_t sent_us, int64_t reference_us, int64_t received_us) {

@@ -16,6 +16,8 @@ struct ClockPage {
   static constexpr int64_t kDriftDivisor = 10'000;
   static constexpr int64_t kNotStarted = INT64_MAX / 2;
   static constexpr int64_t kExact = INT64_MAX;
+  // The highest speed from `slowdown_s` on.
+  static constexpr double kDrainSpeed = 20;
 
   std::atomic<int64_t> offset_us;  // Run clock less monotonic clock.
   // The monotonic time from which drift alone would explain the present error bound, or kExact.
@@ -24,6 +26,7 @@ struct ClockPage {
   std::atomic<double> speed;
   std::atomic<uint16_t> first_sample_tag;  // As the controllers of a rehearsal number it.
   std::atomic<bool> is_finished;           // The plant and the historian should close their files and exit.
+  std::atomic<uint32_t> slowdown_s;        // In simulated time. 0 if `speed` applies throughout.
   std::atomic<int64_t> heartbeat_us;  // The monotonic time at which the launcher last polled its processes.
 };
 
@@ -41,7 +44,7 @@ class RunClock {
 
   ClockReading read() const;
   bool has_start() const { return page_->start_us != ClockPage::kNotStarted; }
-  double get_speed() const { return page_->speed; }
+  double get_speed() const;  // At present.
   uint16_t get_first_sample_tag() const { return page_->first_sample_tag; }
   bool is_finished() const { return page_->is_finished; }
   int64_t measure_launcher_silence_us() const { return read_monotonic_us() - page_->heartbeat_us; }
@@ -50,6 +53,8 @@ class RunClock {
   int64_t read_simulated_ms() const;
   // The real time until simulated `time_ms`; negative if it has passed.
   int64_t read_wait_us(int64_t time_ms) const;
+  // The real time from the start to simulated `time_ms`.
+  int64_t compute_elapsed_us(int64_t time_ms) const;
 
  private:
   std::shared_ptr<const ClockPage> page_;

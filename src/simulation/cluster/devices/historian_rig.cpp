@@ -64,7 +64,7 @@ class HistorianRig final : public HistorianDevices {
 
   void observe_turn(HistorianServer& server) override {
     const int64_t period_ms =
-        std::clamp<int64_t>(std::llround(kRealCommitPeriodMs * page_->speed), 1, kMaxCommitPeriodMs);
+        std::clamp<int64_t>(std::llround(kRealCommitPeriodMs * clock_.get_speed()), 1, kMaxCommitPeriodMs);
     server.set_schedule({period_ms, period_ms});
     server.use_store([this](Historian& historian) {
       status_->is_ready = true;

@@ -26,6 +26,16 @@ constexpr std::chrono::milliseconds kMinSyncPeriod{10};
 constexpr int64_t kUnsavedTimeUs = 2'000'000;
 constexpr int64_t kWaitNoticeUs = 5'000'000;
 
+// P2: a Modbus exchange must end within its period, so on an overloaded machine a site can neither boot nor
+// log the storm's end. The last half hour of the wait for the logs therefore runs at a speed that it can
+// keep.
+uint32_t find_slowdown_s(const RunPlan& plan) {
+  constexpr int64_t kSlowDrainMs = 1'800'000;
+  const int64_t timeout_ms =
+      plan.schedule.find_recovery_ms(plan.get_duration_ms(), INT64_MAX) + kDrainTimeoutMs;
+  return plan.options.uses_modbus ? (timeout_ms - kSlowDrainMs) / 1000 : 0;
+}
+
 void sleep_interruptibly(const StopSignals& signals) {
   signals.throw_if_stopped();
   std::this_thread::sleep_for(kSleepPeriod);
@@ -50,12 +60,13 @@ void repeat_disk_task(const std::stop_token& stop, std::chrono::milliseconds per
 RunSession::RunSession(const RunPlan& plan, const StopSignals& signals) : plan_(plan) {
   claim_directory();
   page_ = map_value<ClockPage>(plan.paths.get_clock());
+  page_->speed = plan.options.speed;
+  page_->slowdown_s = find_slowdown_s(plan);
   saved_run_.time_us = find_reached_us();
   page_->offset_us = saved_run_.time_us - read_monotonic_us();
   page_->error_origin_us = ClockPage::kExact;
   // Another machine has no clock until the plant's has answered.
   page_->start_us = plan.has_plant() ? saved_run_.start_us : ClockPage::kNotStarted;
-  page_->speed = plan.options.speed;
   page_->is_finished = false;
   if (plan.has_plant()) {
     serve_clock(signals);
@@ -107,8 +118,7 @@ int64_t RunSession::find_reached_us() const {
   if (time_ms == 0 || saved_run_.start_us == ClockPage::kNotStarted) {
     return saved_run_.time_us;
   }
-  return std::max<int64_t>(saved_run_.time_us,
-                           saved_run_.start_us + std::llround(1000.0 * time_ms / plan_.options.speed));
+  return std::max(saved_run_.time_us, saved_run_.start_us + get_clock().compute_elapsed_us(time_ms));
 }
 
 void RunSession::serve_clock(const StopSignals& signals) {
