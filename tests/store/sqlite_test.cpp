@@ -1,7 +1,10 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <fstream>
+#include <set>
 
 #include "common/files.h"
 #include "common/reported_backup.h"
@@ -135,6 +138,50 @@ TEST_F(SqliteFileWithLog, P2ADatabaseWithCommitsInItsLogIsNotInstalled) {
     fs::rename(crashed_path.string() + suffix, partial.get_path().string() + suffix);
   }
   EXPECT_THROW(partial.install(), std::runtime_error);
+  EXPECT_EQ(read_all_records(backup_path).size(), 3000);
+}
+
+TEST_F(SqliteFileWithLog, ABackupDeletesTheFilesOfAKilledOneAndKeepsThoseOfARunningOne) {
+  const fs::path backup_directory = directory.get_path() / "backups";
+  create_directory(backup_directory);
+  const auto list_names = [&] {
+    std::set<std::string> names;
+    for (const fs::directory_entry& entry : fs::directory_iterator(backup_directory)) {
+      names.insert(entry.path().filename());
+    }
+    return names;
+  };
+  const sqlite::PartialDatabase running(backup_directory / "running");
+  directory.write_file("backups/notes.partial-1", "");
+  std::set<std::string> expected_names = list_names();
+  expected_names.insert("tuesday");
+  EXPECT_EXIT(
+      {
+        const sqlite::PartialDatabase killed(backup_directory / "monday");
+        std::ofstream(killed.get_path().string() + "-journal") << "journal";
+        raise(SIGKILL);
+      },
+      testing::KilledBySignal(SIGKILL), "");
+  ASSERT_GT(list_names().size(), expected_names.size());
+  back_up_and_report(path, backup_directory / "tuesday");
+  EXPECT_EQ(list_names(), expected_names);
+}
+
+TEST_F(SqliteFileWithLog, AFailedWriteOfABackupNamesItsFileAndNotTheStore) {
+  rlimit limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_FSIZE, &limit), 0);
+  const rlimit small_limit{65'536, limit.rlim_max};
+  const auto handler = std::signal(SIGXFSZ, SIG_IGN);
+  std::string message;
+  setrlimit(RLIMIT_FSIZE, &small_limit);
+  try {
+    back_up_and_report(path, backup_path);
+  } catch (const std::runtime_error& error) {
+    message = error.what();
+  }
+  setrlimit(RLIMIT_FSIZE, &limit);
+  std::signal(SIGXFSZ, handler);
+  EXPECT_THAT(message, testing::StartsWith(backup_path.string()));
   EXPECT_EQ(read_all_records(backup_path).size(), 3000);
 }
 

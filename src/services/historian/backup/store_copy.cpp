@@ -50,6 +50,20 @@ void store_omitted_keys(Database& source, Database& target) {
   }
 }
 
+// The statement only reads `source`, so a failed write is an error of `path`.
+void vacuum_into_file(sqlite::SqliteConnection& source, const std::filesystem::path& path) {
+  Statement vacuum(source, "VACUUM INTO ?");
+  try {
+    vacuum.run(absolute(path).string());
+  } catch (const StoreAccessError&) {
+    const int code = sqlite3_extended_errcode(source.get_handle());
+    if (code == SQLITE_FULL || code == SQLITE_IOERR_WRITE || code == SQLITE_IOERR_FSYNC) {
+      throw StoreAccessError(fmt::format("{}: {}", path.string(), sqlite3_errstr(code)));
+    }
+    throw;
+  }
+}
+
 }  // namespace
 
 std::vector<std::string> list_user_tables(Database& sqlite_database) {
@@ -65,8 +79,8 @@ std::vector<std::string> list_user_tables(Database& sqlite_database) {
 
 std::vector<SiteIndex> save_snapshot(Database& source, const std::filesystem::path& path) {
   remove_database(path);
-  if (dynamic_cast<sqlite::SqliteConnection*>(&source.get_connection()) != nullptr) {
-    Statement(source, "VACUUM INTO ?").run(absolute(path).string());
+  if (auto* connection = dynamic_cast<sqlite::SqliteConnection*>(&source.get_connection())) {
+    vacuum_into_file(*connection, path);
     return {};
   }
   Database target(path, StoreAccess::kSimulation);

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <fnmatch.h>
 #include <sys/file.h>
 #include <unistd.h>
 
@@ -20,6 +21,29 @@ std::string find_unused_name(const std::filesystem::path& path, std::string_view
     new_path = fmt::format("{}.{}-{}", path.string(), label, number);
   }
   return new_path;
+}
+
+constexpr const char* kLockSuffix = "-lock";
+
+void remove_partial_files(const std::string& path) {
+  for (const char* suffix : {"", "-wal", "-shm", "-journal", kLockSuffix}) {
+    std::error_code error;
+    std::filesystem::remove(path + suffix, error);
+  }
+}
+
+// A process id would not show whether the writer runs on another machine that has mounted `directory`.
+void remove_abandoned_partial_files(const std::filesystem::path& directory) {
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
+    const std::string path = entry.path();
+    if (fnmatch("*.partial-[0-9]*-lock", entry.path().filename().c_str(), 0) == 0) {
+      const FileDescriptor lock(open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
+      if (flock(lock.get(), LOCK_EX | LOCK_NB) == 0) {
+        remove_partial_files(path.substr(0, path.rfind(kLockSuffix)));
+      }
+    }
+  }
 }
 
 }  // namespace
@@ -77,19 +101,18 @@ FileDescriptor lock_database(const std::filesystem::path& path) {
 PartialDatabase::PartialDatabase(std::filesystem::path final_path)
     : final_path_(std::move(final_path)),
       path_(fmt::format("{}.partial-{}", final_path_.string(), getpid())) {
+  remove_abandoned_partial_files(absolute(path_).parent_path());
   try {
+    lock_ = open_file(path_.string() + kLockSuffix, O_RDWR | O_CREAT);
+    // If the file system has no locks, nothing is taken for abandoned either.
+    flock(lock_.get(), LOCK_SH);
     open_file(path_, O_WRONLY | O_CREAT);
   } catch (const std::system_error& error) {
     throw InputError(fmt::format("{}: cannot be written: {}", final_path_.string(), error.code().message()));
   }
 }
 
-PartialDatabase::~PartialDatabase() {
-  for (const char* suffix : {"", "-wal", "-shm", "-journal"}) {
-    std::error_code error;
-    std::filesystem::remove(path_.string() + suffix, error);
-  }
-}
+PartialDatabase::~PartialDatabase() { remove_partial_files(path_); }
 
 void PartialDatabase::sync_contents() const {
   if (has_nonempty_log(path_)) {

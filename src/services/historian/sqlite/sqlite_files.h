@@ -31,6 +31,7 @@ std::vector<std::filesystem::path> list_malformed_files(const std::filesystem::p
 FileDescriptor lock_database(const std::filesystem::path& path);
 
 // A database that is written beside `final_path`, and deleted on destruction unless it has been installed.
+// It holds a lock on PATH-lock, so that the next one in that directory deletes it if its process was killed.
 class PartialDatabase {
  public:
   // Throws InputError if it cannot be created.
@@ -50,6 +51,7 @@ class PartialDatabase {
 
   std::filesystem::path final_path_;
   std::filesystem::path path_;
+  FileDescriptor lock_;
 };
 
 }  // namespace stormmesh::sqlite
