@@ -12,7 +12,8 @@ from pathlib import Path
 from analysis.dashboard import start_watcher
 from cluster.conftest import read_csv, wait_until
 from conftest import replace_text
-from peers.test_several_historians import add_historian, start_historian, wait_until_caught_up
+from peers.test_several_historians import (SECOND_HISTORIAN, add_historian, start_historian,
+                                           wait_until_caught_up)
 
 
 class PostgresServer:
@@ -123,6 +124,23 @@ def test_watch_leaves_a_frozen_server_for_the_store_of_the_other_historian(pilot
             state = wait_until(lambda: (state := watcher.read_state()) != frozen_state and state)
             # A read that waits for the frozen server ends in the phase `waiting`, with its timeout.
             assert "waiting" not in (frozen_state["phase"], state["phase"]), (frozen_state["problem"], state)
+
+
+def test_a_backup_waits_for_a_store_whose_first_host_is_silent(pilot):
+    with contextlib.ExitStack() as stack:
+        server = PostgresServer(stack, "initdb", "-U", "postgres", "--encoding", "UTF8")
+        first_host = stack.enter_context(tempfile.TemporaryDirectory())
+        uri = f"postgresql:///postgres?user=postgres&host={first_host},{server.host}"
+        add_historian(pilot.path / "field.toml", f'{SECOND_HISTORIAN}store = "{uri}"\n')
+        pilot.commission()
+        start_historian(pilot, "historian-2")
+        query = "SELECT 1 FROM heartbeat"
+        wait_until(lambda: server.start_program("psql", "-c", query, stdout=subprocess.DEVNULL).wait() == 0)
+        # Each connection now waits for its `connect_timeout`. The first historian has no store here.
+        listener = stack.enter_context(socket.socket(socket.AF_UNIX))
+        listener.bind(f"{first_host}/.s.PGSQL.5432")
+        listener.listen(100)
+        pilot.run_command("backup", pilot.path / "backup.sqlite")
 
 
 def test_viewers_of_a_frozen_server_delay_no_request_that_needs_no_store(pilot):

@@ -116,7 +116,13 @@ StoreSelector::StoreSelector(const Deployment& deployment, StoreUse use)
     threads_.emplace_back([this, index](const std::stop_token& stop) { monitor_store(stop, index); });
   }
   std::unique_lock lock(mutex_);
-  condition_.wait_for(lock, kCommitTimeout, [this] { return reading_count_ == threads_.size(); });
+  const auto has_all_readings = [this] { return reading_count_ == threads_.size(); };
+  condition_.wait_for(lock, kCommitTimeout, has_all_readings);
+  // A silent first host of a URI delays each connection by longer. Only a live reader selects again later.
+  condition_.wait(lock, [&] {
+    return has_all_readings() || (use_ == StoreUse::kLiveState &&
+                                  std::ranges::any_of(stores_, &std::optional<StoreHealth>::has_value));
+  });
   condition_.wait_for(lock, kCommitTimeout, [this] { return !has_lagging_store(); });
 }
 

@@ -40,7 +40,8 @@ size_t select_best_store(std::span<const std::optional<StoreHealth>> stores, siz
 // holds up no reader. Thread-safe.
 class StoreSelector {
  public:
-  // Waits briefly for the first readings, and for later ones if the heartbeats differ.
+  // Waits for the first readings, and for later ones if the heartbeats differ. For kLiveState it waits only
+  // briefly once any store is readable.
   explicit StoreSelector(const Deployment& deployment, StoreUse use = StoreUse::kHistory);
 
   size_t select_historian_index();
