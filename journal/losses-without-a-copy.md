@@ -29,6 +29,15 @@ So no seed lost a final record with fewer than its four disks: the site's, the s
 | LH4 | Records that have not left their site, with its disk | A site that is cut off must go on controlling, and has one disk. | `Replicas.KnownBugUnsentRecordsAreLostWithTheirSitesDisk` |
 | LH5 | The records of a repeated epoch are in `conflicts`, and not in the views | A site whose counts are all old cannot tell. Giving its records new keys afterwards would be a new feature. | `Delivery.KnownBugTheCommandsOfARepeatedEpochAreNotInTheLog` |
 | LH7 | Levels, if a second store is lost during a refill | Only the stores hold levels. | `PeerCopyTest.KnownBugLevelsAreLostWithASecondDiskDuringARefill` |
-| LH9 | Damage that release 839d36b had scrubbed counts as verified | That release wrote a valid checksum and no mark, so such a row equals an intact one in every byte. Not reproduced, since no test could tell them apart either. | none |
+| LH9 | Damage that release 839d36b had scrubbed counts as verified | That release wrote a valid checksum and no mark, so such a row equals an intact one in every byte. The test rebuilds that state by deleting today's marks. | `DamagedStore.KnownBugDamageThatAnOldScrubberChecksummedIsVerified` |
+| LH9 | `restore` omits an intact row without a checksum if the next cell is damaged | Nothing shows on which side of the cells' border the damage begins. Keeping the row could restore a wrong value, and the loss has a warning. | `DamagedStore.KnownBugADamagedCellCostsItsNeighbourWithoutAChecksum` |
 | LH10 | No record becomes final while a start reads the replicas | A replica must be read before it is written, or the only copy of a record could be overwritten. | `Replicas.KnownBugNoRecordBecomesFinalWhileAStartReadsTheReplicas` |
 | DB3 | Acknowledgements of alarms, with the only store | They never pass a gateway. Logging them there, as orders are, would be a new feature. A second historian or a backup keeps them. | `lost_store_loses_acknowledgement.py` |
+
+## A second reading of LH5, LH7 and DB3
+
+None has a small fix, so no code was changed.
+
+- **LH5.** Both logs are stored, one in `conflicts`. In the views they would need a second key for one epoch, which is a change of the schema. Every reader that takes meter readings in the order of the keys would also need to know which boot came first.
+- **LH7.** The test destroys the only disk that has those levels, while the manual's rule forbids it: the other store is `catching_up`. Sites and gateways keep no levels.
+- **DB3.** The script loses the only store, and has no backup. A copy at the gateways needs a new kind of record in their logs.

@@ -163,8 +163,9 @@ def test_case(name, plant, tmp_path):
         disable_storage_trial(directory)
     runner = CaseRunner(directory, plant, tmp_path)
     if "unrestricted_bounds" in case:
-        if any(runs := check_median_harm(case, runner, case["unrestricted_bounds"])):
-            pytest.xfail(f"unrestricted storage does harm: {runs}")
+        runs = check_median_harm(case, runner, case["unrestricted_bounds"])
+        assert any(runs), "no run does harm, so `unrestricted_bounds` is outdated"
+        pytest.xfail(f"unrestricted storage does harm: {runs}")
     else:
         CHECKS[case["expect"]](case, runner)
 

@@ -223,37 +223,50 @@ TEST(Commissioning, P4IrregularCitiesGiveOneTreeWhoseSharesFit) {
   }
 }
 
+// The sewer carries the design storm, so every tank also stores water at the defaults.
 TEST(Commissioning, BranchesBeyondTheNeighbourTableKeepToTheirShares) {
   constexpr int kBranchCount = 40;
   CityTexts texts{.model_inp = R"([OPTIONS]
 FLOW_UNITS CMS
 END_TIME 1:00
+[RAINGAGES]
+Gauge INTENSITY 1:00 1 TIMESERIES Rain
+[TIMESERIES]
+Rain 0 0
 [JUNCTIONS]
-Hub 11 4
-Inlet 10 4
+Hub 11 8
+Inlet 10 6
 [OUTFALLS]
 Plant 9 FREE
+River 9 FREE
 [CONDUITS]
 C1 Hub Inlet 100 0.013 0 0
 C2 Inlet Plant 100 0.013 0 0 0 0.4
+[WEIRS]
+Overflow Inlet River TRANSVERSE 2 1.84
 [XSECTIONS]
-C1 CIRCULAR 1 0 0 0
+C1 CIRCULAR 2.5 0 0 0
 C2 CIRCULAR 1 0 0 0
+Overflow RECT_OPEN 3 20 0 0
 )",
-                  .scenario_toml = "control.design_storm_mm_per_h = 0\n",
                   .sites_csv = "node,actuators,max_depth_m,gateway\nInlet,,3,true\n"};
   for (int branch = 0; branch < kBranchCount; ++branch) {
     texts.model_inp += fmt::format(
-        "[STORAGE]\nT{0} 15 3 0 FUNCTIONAL 0 0 50\n[ORIFICES]\nG{0} T{0} Hub SIDE 0 0.6\n"
-        "[XSECTIONS]\nG{0} CIRCULAR 0.3 0 0 0\n",
+        "[STORAGE]\nT{0} 15 3 0 FUNCTIONAL 0 0 100\n[ORIFICES]\nG{0} T{0} Hub SIDE 0 0.6\n"
+        "[XSECTIONS]\nG{0} CIRCULAR 0.3 0 0 0\n[SUBCATCHMENTS]\nS{0} Gauge T{0} 0.4 100 50 1 0\n"
+        "[SUBAREAS]\nS{0} 0.015 0.2 1 5 25 OUTLET\n",
         branch);
     texts.sites_csv += fmt::format("T{0},G{0},2,false\n", branch);
   }
-  const Commissioning commissioning = commission_city(parse_city(texts));
-  expect_consistent_neighbours(commissioning);
-  EXPECT_GT(std::ranges::count(commissioning.sites, kNoNeighbour, &SiteConfig::parent_index), 1);
-  for (int branch = 1; branch <= kBranchCount; ++branch) {
-    EXPECT_NEAR(commissioning.sites[branch].share_mlps, 400'000.0 / kBranchCount, 10);
+  for (const char* setting : {"", "control.design_storm_mm_per_h = 0\n"}) {
+    SCOPED_TRACE(setting);
+    texts.scenario_toml = fmt::format("network.treatment = ['Plant']\n{}", setting);
+    const Commissioning commissioning = commission_city(parse_city(texts));
+    expect_consistent_neighbours(commissioning);
+    EXPECT_GT(std::ranges::count(commissioning.sites, kNoNeighbour, &SiteConfig::parent_index), 1);
+    for (int branch = 1; branch <= kBranchCount; ++branch) {
+      EXPECT_NEAR(commissioning.sites[branch].share_mlps, 400'000.0 / kBranchCount, 10);
+    }
   }
 }
 

@@ -62,3 +62,24 @@ def test_a_site_that_needs_a_permit_stores_in_a_dry_outage_of_the_plant(tmp_path
     assert run.get_storage_class("T") == "under_permit" and run.river_spill_m3 > 100
     if max(run.list_depths_m("T")) < 0.15:
         pytest.fail(f"T stayed empty while {run.river_spill_m3} m3 spilled")
+
+
+@KNOWN_HARM
+def test_a_late_first_map_after_a_rest_is_no_violation(tmp_path: Path) -> None:
+    """The inlet's level wakes the mesh, and T's only gauge is 12 lossy hops away."""
+    sewer = Sewer()
+    sewer.add_gated_tank("T", "Inlet", 500, 14)
+    sewer.add_catchment("Inlet", 9, "Ungauged")
+    nodes = ["Inlet", *(f"J{index}" for index in range(1, 12))]
+    for index, node in enumerate(nodes[1:]):
+        sewer.add_junction(node, 10.5 + index / 2, 5)
+        sewer.add_conduit(f"{node}Sewer", node, nodes[index], 100, 0.8)
+        sewer.add_site(node, 4, rain_gauge="RG" if node == nodes[-1] else "")
+    rain = [(0, {"RG": 0.5}), (120, {"RG": 0.5, "Ungauged": 15})]
+    radio = "[radio]\nloss = [0.4, 0.4]\nburst_s = 5\nhop_delay_s = [5, 5]\n"
+    for seed in range(40):
+        run = Run(sewer.write_scenario(tmp_path, rain, 2.5, radio, seed))
+        assert run.get_storage_class("T") == "under_permit"
+        assert all("a gauge and the radio to it were working" in violation for violation in run.violations)
+        if run.violations:
+            pytest.fail(f"seed {seed}: {run.violations[0]}")

@@ -1,4 +1,6 @@
 // P1: several crews on one actuator.
+#include <gtest/gtest-spi.h>
+
 #include "orders/order_fixture.h"
 
 namespace stormmesh::test {
@@ -277,6 +279,27 @@ TEST_F(Crews, RepeatedReleasesOfAnUndeliveredLockoutAreAcknowledgedTogether) {
   EXPECT_LE(network.now_ms - start_ms, 360'000);
   network.run_for(900);
   EXPECT_THAT(list_held_ids(), IsEmpty());
+}
+
+// The release's outcome may pass the records that show that the lockout has never acted. That depends on the
+// radio's losses, so there are many rounds.
+TEST_F(Crews, KnownBugAnUndeliveredLockoutStaysPendingForMinutesAfterItsRelease) {
+  const auto count_states = [&](OrderState state) { return std::ranges::count(read_states(), state); };
+  int late_count = 0;
+  for (int round = 0; round < 30; ++round) {
+    const auto acknowledged_count = count_states(OrderState::kAcknowledged);
+    target.is_cut_off = true;
+    lock_out("crew");
+    network.run_for(60);
+    submit_release("crew", "");
+    network.run_for(600);
+    target.is_cut_off = false;
+    ASSERT_TRUE(run_until([&] { return count_states(OrderState::kAcknowledged) > acknowledged_count; }));
+    network.run_for(120);
+    late_count += count_states(OrderState::kPending) > 0 ? 1 : 0;
+    ASSERT_TRUE(run_until([&] { return count_states(OrderState::kPending) == 0; }));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0), "late_count");
 }
 
 TEST_F(Crews, P1ALockoutHoldsIfEveryCopyOfItsPendingReleaseIsLost) {

@@ -1,5 +1,7 @@
 // P1: the PLC retains the version of its site's configuration, and an earlier one does not drive it.
 
+#include <gtest/gtest-spi.h>
+
 #include "plc/station_fixture.h"
 
 namespace stormmesh::test {
@@ -71,6 +73,26 @@ TEST_F(ConfigMarkTest, AnotherSitesPlcGetsNoWriteAndOneWithOtherCutOutsTakesLock
     EXPECT_EQ(plc->pumps[0].is_locked_out, stamp == kFormerStamp);
     EXPECT_EQ(plc->write_count > 0, stamp == kFormerStamp);
   }
+}
+
+// A renamed site's PLC has another site's stamp too, and its spills must still be logged.
+TEST_F(ConfigMarkTest, KnownBugTheReadingsOfAnotherSitesPlcAreAccepted) {
+  plc->map.site_stamps = {kTestStamp};
+  plc->header.test_stamp = 0x7654'3211U;
+  HeapArena arena(16'384);
+  PlcIo io(ModbusClient(*plc, *plc, ModbusFraming::kTcp, 1), plc->map.get_layout(), *plc, arena.reset());
+  const bool has_readings = io.poll_sample(0).sample.has_readings;
+  ASSERT_EQ(io.get_defect().value_or(PlcFault{}).error, PlcError::kOtherSite);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_readings), "has_readings");
+}
+
+// Nothing tells another site's PLC with the stamp 0 from the site's own replacement.
+TEST_F(ConfigMarkTest, KnownBugAnUntestedPlcOfAnotherSiteTakesALockout) {
+  plc->map.site_stamps = {kTestStamp};
+  plc->header.test_stamp = 0;
+  ASSERT_FALSE(run_version(2));
+  execute_order({.id = 1, .action = OrderAction::kLockout});
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(plc->pumps[0].is_locked_out), "is_locked_out");
 }
 
 TEST_F(ConfigMarkTest, AStampThatDecodesAsAnotherDeploymentsMarkTakesReleasesAndNoLockout) {

@@ -198,3 +198,11 @@ def test_simulated_controllers_lock_a_gate_where_it_was_locked(pilot):  # noqa: 
     """Their orders cross the radio, and so act a little later than the recorded ones."""
     replay, true_ml, _ = replay_run(pilot, CASES["locked_in_rain"])
     assert replay["cases"]["mesh"]["river_spill_ml"] == pytest.approx(true_ml, rel=0.04)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="README.md, Known issues")
+def test_orders_in_rain_leave_the_simulated_saving_within_half_a_percent(pilot):  # noqa: F811
+    replay, true_ml, true_passive_ml = replay_run(pilot, CASES["locked_in_rain"])
+    error_ml = compute_saving_ml(replay, "mesh") - (true_passive_ml - true_ml)
+    if abs(error_ml) > 0.005 * true_passive_ml:
+        pytest.fail(f"the saving is off by {error_ml} ml, at a spill of {true_passive_ml} ml under `passive`")

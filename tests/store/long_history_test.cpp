@@ -1,5 +1,6 @@
 // A start, a repair and a query read a bounded part of a long history, and packing changes no record.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "common/reported_backup.h"
 #include "services/historian/integrity/checked_tables.h"
@@ -354,6 +355,34 @@ TEST_F(SqliteHistory, QueriesAndARepairReadASmallPartOfTheFile) {
             record_byte_count / 4);
   EXPECT_EQ(read_all_records(path).size(), 2 * kRecordCount);
   EXPECT_THAT(HistorianReader(path).read_spill_totals()[0], ElementsAre(kRecordCount - 3));
+}
+
+// `apply` and `revoke` reopen the store, and the historian takes no order meanwhile.
+TEST_F(SqliteHistory, KnownBugAnOpeningReadsEveryOrderThatHasEnded) {
+  store.commit_readings(1, 10);
+  store.historian.reset();
+  const uint64_t first_file_size = file_size(path);
+  {
+    Database database(path, StoreAccess::kReadWrite);
+    Transaction transaction(database);
+    for (uint32_t id = 1; id <= 10'000; ++id) {
+      write_order_row(database, {.id = id,
+                                 .action = OrderAction::kOverride,
+                                 .author = std::string(60, 'a'),
+                                 .state = OrderState::kExpired,
+                                 .sequence = id});
+    }
+    transaction.commit();
+  }
+  const uint64_t order_byte_count = file_size(path) - first_file_size;
+  // A smaller file is checked whole.
+  run_sql(path, "CREATE TABLE padding AS SELECT zeroblob(32 << 20)");
+  const uint64_t byte_count = count_read_bytes([&] {
+    store.restart();
+    store.commit();
+  });
+  ASSERT_EQ(query_store(path, "SELECT count(*) FROM orders"), 10'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(byte_count, first_file_size + order_byte_count / 2), "byte_count");
 }
 
 TEST_F(SqliteHistory, TheSearchForEachSitesPermitReadsEachPageOnce) {

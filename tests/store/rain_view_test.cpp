@@ -1,5 +1,6 @@
 // The `rain` view of both stores.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "core/protocol/rain_log.h"
 #include "store/test_stores.h"
@@ -23,6 +24,18 @@ TEST_P(RainView, BothViewsCorrectTheDateOfAWrongClock) {
   EXPECT_EQ(query_integer(database, "SELECT corrected_time_ms FROM rain"), 60'000);
   EXPECT_EQ(query_integer(database, "SELECT max(corrected_time_ms) FROM records WHERE epoch = 1"), 60'000);
   EXPECT_EQ(query_integer(database, "SELECT corrected_time_ms FROM records WHERE epoch = 2"), 90'000);
+}
+
+// The first boot's clock is 20 minutes fast, and no status of it has arrived. A report bounds its dates by
+// those of the next boot.
+TEST_P(RainView, KnownBugABootWithoutAStatusKeepsItsWrongDate) {
+  store.send_record(1, {{1, 1}, 1'200'000, RecordKind::kBoot});
+  store.send_record(1, {{2, 1}, 90'000, RecordKind::kBoot, 0, 0, 0, pack_key({1, 1})});
+  store.commit();
+  Database database(store.location, StoreAccess::kReadWrite);
+  Statement(database, "INSERT INTO clock_steps VALUES(?, ?, ?, ?, ?)").run_with_checksum(1, 2, 0, 0);
+  const int64_t time_ms = query_integer(database, "SELECT corrected_time_ms FROM records WHERE epoch = 1");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(time_ms, 90'000), "time_ms");
 }
 
 TEST_P(RainView, TakesStepsOnlyWithinOneBoot) {

@@ -1,6 +1,7 @@
 // P2: a damaged page of a replaced SQLite store costs a restore only the rows of that page.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <fstream>
 
@@ -123,6 +124,39 @@ TEST_F(DamagedStore, AWrongCellPointerCostsNoRow) {
     copy_with_damage(page_offset + 20, bytes);
     expect_restored_rows();
   }
+}
+
+// Without a checksum, nothing shows that the damage did not begin in the preceding cell.
+TEST_F(DamagedStore, KnownBugADamagedCellCostsItsNeighbourWithoutAChecksum) {
+  const auto count_levels_after_damage = [&] {
+    const int64_t page_offset =
+        query_intact("SELECT pgoffset FROM dbstat WHERE name = 'level_rows' AND pagetype = 'leaf' LIMIT 1");
+    std::ifstream file(intact_path);
+    const int high_byte = file.seekg(page_offset + 20).get();  // Of the seventh cell's pointer.
+    copy_with_damage(page_offset + 256 * high_byte + file.get(), std::string(4, '\0'));
+    Database restored = restore_backup();
+    EXPECT_THAT(warnings, testing::Contains(testing::HasSubstr("level_rows")));
+    return query_integer(restored, "SELECT count(*) FROM levels");
+  };
+  ASSERT_EQ(count_levels_after_damage(), kRowCount - 1);
+  run_sql(intact_path, "UPDATE level_rows SET checksum = 0; VACUUM");
+  const int64_t level_count = count_levels_after_damage();
+  ASSERT_GE(level_count, kRowCount - 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(level_count, kRowCount - 1), "level_count");
+}
+
+// The scrubber of release 839d36b added checksums as today's does, but had no table `unverified_rows`.
+TEST_F(DamagedStore, KnownBugDamageThatAnOldScrubberChecksummedIsVerified) {
+  const std::string sql = "SELECT is_verified FROM levels WHERE depth_m = 9";
+  run_sql(
+      intact_path,
+      "UPDATE level_rows SET depth_mm = 9000, checksum = 0 WHERE site_id = 0 AND time_ms = 1000000000000");
+  TestHistorian(intact_path).commit_full_scrub();
+  ASSERT_EQ(query_intact("SELECT count(*) FROM level_rows WHERE depth_mm = 9000 AND checksum != 0"), 1);
+  ASSERT_EQ(query_intact(sql), 0);
+  run_sql(intact_path, "DELETE FROM unverified_rows");
+  const int64_t is_verified = query_intact(sql);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(is_verified, 0), "is_verified");
 }
 
 TEST_F(DamagedStore, AFlippedBitThatCostsARowGivesAWarning) {
