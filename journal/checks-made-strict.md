@@ -9,7 +9,7 @@ Runs in real time shared three cores, at a load average of 75 to 180 on 32 cores
 | --- | --- |
 | [`apply`, `revoke` and `rotate-keys` left files unsynced](unsynced-deployment-files.md) | Fixed. |
 | **A study's `mesh` differs from an unbroken run even when every cut is joined.** Without sensor noise or radio loss, six unbroken runs spill 1,187 to 1,190 m3, and six studies 1,178 to 1,227. One storm makes nearly all of it, with 349 to 394 m3. Its segment boots the controllers an hour before the rain; the cause was not traced further. | Open: `test_without_noise_or_loss_a_study_is_within_one_percent_of_an_unbroken_run`. |
-| **A PLC that answers only once in over 35 s, eight times in a row, makes a dry outfall unknown**, although one unbroken outage would be exact. `SpillLogger` uses each level with the next sample, and passes NaN after an outage, so `CrestMonitor` counts eight missing levels. `fault_search --devices` failed so in 3 of the 60 seeds from 230002000, with the old checker too: 230002043, 230002052 and 230002058. The last was traced. | Open: `SpillWitness.KnownBugIsolatedSamples...`. The error is a needless "at least". No fix was tried. |
+| **A PLC that answers only once in over 35 s, eight times in a row, makes a dry outfall unknown**, although one unbroken outage would be exact. `SpillLogger` uses each level with the next sample, and passes NaN after an outage, so `CrestMonitor` counts eight missing levels. `fault_search --devices` failed so in 3 of the 60 seeds from 230002000, with the old checker too: 230002043, 230002052 and 230002058. The last was traced. | [Fixed](isolated-samples-read-as-missing-level.md). |
 | **The defaults save nothing on `standard/90000`** in a shower of 6 mm/h, where unrestricted storage saves 2,850 m3. | Open: `test_safe_depths_keep_the_saving_of_a_standard_town`. It is the cost of [safe depths](safe-depths.md). |
 
 ## Weakened checks

@@ -25,3 +25,13 @@ manual's rule, a spill on 1 February would change January's complete return, so 
 
 **Tests.** `PeriodReport.WaterOfAnOutage...`, `AnyFlowCounts...`, `ABlockCounts...`, `APeriodWhoseEnd...`, `SpillWitnessProperty`, and
 `test_rain_that_was_counted_in_a_long_outage_is_not_the_last_hours`.
+
+## An outfall's only spill still filled its outage (AK3)
+
+**Found by** a tester. A spill of 60 s in a controller's outage of 12 minutes had `duration_s` 895 and `complete` true, unless the readings around the period had another spill.
+
+**Cause.** Without a logged stop, the meter's pause is estimated from the greatest common divisor of its steps. That of one step is the step, so the meter seemed to pause for 15 minutes, and a restart to last 18.
+
+**Fix.** Without a stop, a restart's length uses only the refresh time. **Cost.** A coarse meter's outage of over 4 minutes with water is incomplete until the readings have a stop.
+
+**Test.** `SpillWitness.AnOnlySpillInAnOutageOfTheControllerIsUndated`, seen to fail without the fix. The tester's script exits 0.

@@ -52,11 +52,66 @@ TEST_F(SpillWitness, AnOutageOfTheLinkToARunningPlcIsExact) {
   EXPECT_EQ(find_spills().unknown_intervals.size(), 0);
 }
 
-// A level is used with the next sample, so that of each isolated sample counts as missing.
-TEST_F(SpillWitness, KnownBugIsolatedSamplesInAnOutageOfTheLinkLeaveItExact) {
+TEST_F(SpillWitness, IsolatedSamplesInAnOutageOfTheLinkLeaveItExact) {
   link_outage_script = [](double time_s) { return time_s > 1000 && time_s < 1600 && fmod(time_s, 40) != 0; };
   run_boot(make_steps({{0, kInitialLitres}}), 2000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(find_spills().unknown_intervals.size(), 0), "unknown_intervals");
+  EXPECT_EQ(find_spills().unknown_intervals.size(), 0);
+}
+
+TEST_F(SpillWitness, IsolatedSamplesWithoutALevelAreUnknown) {
+  link_outage_script = [](double time_s) { return time_s > 1000 && time_s < 1600 && fmod(time_s, 40) != 0; };
+  depth_script = make_steps({{0, 1}, {1000, NAN}, {1600, 1}});
+  run_boot(make_steps({{0, kInitialLitres}}), 2000);
+  expect_unknown(1400, 1600);
+}
+
+TEST_F(SpillWitness, ASpillThatEndedInAnOutageOfThePlcIsNotObservedAfterIt) {
+  for (Script* outage_script : {&link_outage_script, &stop_script}) {
+    const auto start_s = static_cast<double>(now_s);
+    *outage_script = make_steps({{0, 0}, {start_s + 2000, 1}, {start_s + 2800, 0}});
+    depth_script = make_steps({{0, 1}, {start_s + 600, kOverCrestM}, {start_s + 2400, 0.1}});
+    run_boot([&](double time_s) { return kInitialLitres + 20 * count_spill_seconds(time_s - start_s); },
+             now_s + 3200);
+    EXPECT_TRUE(has_spill_alarm(now_s - 1205));
+    for (int64_t time_s = now_s - 400; time_s < now_s; time_s += 5) {
+      EXPECT_FALSE(has_spill_alarm(time_s)) << time_s;
+    }
+    EXPECT_EQ(get_doubts(now_s - 5), SpillDoubts{});
+  }
+}
+
+// The meter updates once a minute.
+TEST_F(SpillWitness, WithAnotherSourceASpillThatOutlastsAnOutageOfThePlcStaysUnresolved) {
+  crest.has_other_source = true;
+  crest.no_spill_depth_m = 0;
+  link_outage_script = make_steps({{0, 0}, {1000, 1}, {1625, 0}});
+  run_boot([](double time_s) { return kInitialLitres + 20 * count_spill_seconds(time_s - fmod(time_s, 60)); },
+           3000);
+  for (int64_t time_s = 1625; time_s < 2400; time_s += 5) {
+    EXPECT_TRUE(has_spill_alarm(time_s) || get_doubts(time_s) == (SpillDoubts{true, true})) << time_s;
+  }
+}
+
+TEST_F(SpillWitness, ASpillThatOutlastsAnOutageOfThePlcKeepsItsAlarm) {
+  link_outage_script = make_steps({{0, 0}, {1000, 1}, {1600, 0}});
+  depth_script = make_steps({{0, 1}, {600, kOverCrestM}, {2400, 1}});
+  run_boot([](double time_s) { return kInitialLitres + 20 * count_spill_seconds(time_s - fmod(time_s, 60)); },
+           3000);
+  for (int64_t time_s = 1600; time_s < 2400; time_s += 5) {
+    EXPECT_TRUE(has_spill_alarm(time_s) || (time_s < 1610 && get_doubts(time_s).has_unresolved_spill))
+        << time_s;
+  }
+}
+
+TEST_F(SpillWitness, AnOnlySpillInAnOutageOfTheControllerIsUndated) {
+  const Script count = make_steps({{0, kInitialLitres}, {1300, kInitialLitres + 12'000}});
+  run_boot(count, 1000);
+  now_s += 700;
+  run_boot(count, 2000);
+  const SpillSummary summary = summarise_spills(make_finder().finish_deployment(true));
+  EXPECT_EQ(summary.volume_ml, 12'000'000);
+  EXPECT_EQ(summary.duration_ms, 5000);
+  EXPECT_FALSE(summary.is_complete);
 }
 
 TEST_F(SpillWitness, AStopOfThePlcThatEndsWithARestartIsUnknown) {

@@ -41,7 +41,13 @@ bool is_monitored(const StoredRecord& previous, const StoredRecord& stored) {
 
 // The longest pause between two counts of one spill. A site logs a stop once that time has passed, and dates
 // it back, so the ages of the stops give it. Before the first stop, the refresh time and the steps do.
-int64_t estimate_max_pause_ms(std::span<const StoredRecord> readings) {
+// The steps only bound the resolution from above, so `certain_ms` leaves them out.
+struct MaxPause {
+  int64_t estimated_ms = 0;
+  int64_t certain_ms = estimated_ms;
+};
+
+MaxPause estimate_max_pause(std::span<const StoredRecord> readings) {
   std::vector<int64_t> pauses_ms;
   bool is_ideal = true;
   int64_t refresh_ms = 0;
@@ -57,10 +63,11 @@ int64_t estimate_max_pause_ms(std::span<const StoredRecord> readings) {
     }
   }
   if (pauses_ms.empty()) {
-    return is_ideal ? kSamplePeriod.count() : compute_max_pause_ms(refresh_ms, resolution_ml);
+    return is_ideal ? MaxPause{kSamplePeriod.count()}
+                    : MaxPause{compute_max_pause_ms(refresh_ms, resolution_ml), refresh_ms};
   }
   std::ranges::sort(pauses_ms);
-  return pauses_ms[pauses_ms.size() / 2];
+  return {pauses_ms[pauses_ms.size() / 2]};
 }
 
 struct DatedReading {
@@ -165,13 +172,14 @@ void add_suspect_volumes(std::span<const DatedReading> readings, TimeRange perio
 // Takes the readings in the order of time, with their corrected times.
 class SpillBuilder {
  public:
-  SpillBuilder(OutfallSpills& outfall, int64_t first_ms, int64_t max_pause_ms,
+  SpillBuilder(OutfallSpills& outfall, int64_t first_ms, MaxPause max_pause,
                const BootClockSteps& clock_steps_ms, TimeRange period, bool is_deployment)
       : outfall_(outfall),
         period_(period),
         monitored_period_{std::max<int64_t>(period.from_ms, 0), period.to_ms},
         clock_steps_ms_(clock_steps_ms),
-        max_pause_ms_(max_pause_ms),
+        max_pause_ms_(max_pause.estimated_ms),
+        max_restart_ms_(kRestartGapMs + max_pause.certain_ms),
         is_deployment_(is_deployment),
         previous_ms_(std::min<int64_t>(0, first_ms)) {}
 
@@ -206,7 +214,7 @@ class SpillBuilder {
     const int64_t skipped_ms = sum_skipped_ms(stored, time_ms - start_ms);
     const int64_t silence_ms =
         !is_deployment_ || is_monitored(previous_, stored) ? 0 : time_ms - start_ms - skipped_ms;
-    const bool is_undated = volume_ml > 0 && silence_ms > kRestartGapMs + max_pause_ms_;
+    const bool is_undated = volume_ml > 0 && silence_ms > max_restart_ms_;
     // Without its site's power, a PLC counts nothing. Within a boot, the site knows whether it has stopped.
     const bool may_lack_power = silence_ms > kMaxMeterSilenceMs && previous_.record.key.epoch != 0 &&
                                 !is_same_boot(previous_, stored) &&
@@ -446,6 +454,7 @@ class SpillBuilder {
   TimeRange monitored_period_;
   const BootClockSteps& clock_steps_ms_;
   int64_t max_pause_ms_;
+  int64_t max_restart_ms_;
   bool is_deployment_;
   SpillCounter counter_;
   std::vector<Discharge> discharges_;  // Of the last spill.
@@ -540,7 +549,7 @@ OutfallSpills SpillFinder::build_spills(int64_t max_time_ms, bool is_deployment,
   if (is_deployment && first_ms > kMaxMeterSilenceMs) {
     outfall.unknown_intervals.push_back({0, std::min(first_ms, duration_ms_)});
   }
-  SpillBuilder builder(outfall, first_ms, estimate_max_pause_ms(readings_), clock_steps_ms_, period,
+  SpillBuilder builder(outfall, first_ms, estimate_max_pause(readings_), clock_steps_ms_, period,
                        is_deployment);
   for (int64_t previous_ms = -kMaxRecordTimeMs; const DatedReading& reading : all_readings) {
     // A stop is dated back, to the sample after the end of its spill.

@@ -22,7 +22,9 @@ void CrestMonitor::Debouncer::add_sample(bool is_sample_above, int64_t elapsed_m
   is_above = count == kMaxDebounceCount || (count > 0 && is_above != 0) ? 1 : 0;
 }
 
-void CrestMonitor::add_sample(int64_t time_ms, float depth_m) {
+void CrestMonitor::add_sample(int64_t time_ms, float depth_m, bool is_stale) {
+  const bool is_implausible = std::isnan(depth_m);
+  depth_m = is_stale ? NAN : depth_m;
   const bool follows_outage = time_ms - last_depth_ms_ > kMaxObservedGapMs;
   const float head_m = depth_m - crest_.depth_m;
   if (head_m < kMinOverflowHeadM || follows_outage) {
@@ -40,7 +42,7 @@ void CrestMonitor::add_sample(int64_t time_ms, float depth_m) {
   previous_depth_ms_ = last_depth_ms_;
   if (std::isnan(depth_m)) {
     missing_start_ms_ = std::min(missing_start_ms_, time_ms);
-    missing_count_ += missing_count_ < UINT8_MAX ? 1 : 0;
+    missing_count_ += is_implausible && missing_count_ < UINT8_MAX ? 1 : 0;
   } else if (has_level_) {
     missing_start_ms_ = INT64_MAX;
     missing_count_ = 0;

@@ -19,6 +19,7 @@ constexpr uint8_t kMaxBlipSampleCount = kMeterConfirmation / kSamplePeriod;
 bool MeterLogger::add_sample(const Sample& site_sample, int64_t final_ms, LevelEvidence level,
                              EventLog& log) {
   const bool is_idle_reading_due = site_sample.time_ms >= get_next_reading_ms(now_ms_, kIdleReadingPeriodMs);
+  const bool follows_outage = site_sample.time_ms - now_ms_ > kMaxObservedGapMs;
   now_ms_ = site_sample.time_ms;
   const MeterReading sample = check_quality(site_sample, log);
   const int64_t previous_move_ms = last_move_ms_;
@@ -26,6 +27,9 @@ bool MeterLogger::add_sample(const Sample& site_sample, int64_t final_ms, LevelE
   has_unlogged_stop_ |= site_sample.may_follow_stop;
   usable_count_ = site_sample.may_follow_stop ? 0 : usable_count_;
   const bool is_healthy = tracker_.add_sample(sample);
+  if (tracker_.get_last_rise_ms() == now_ms_) {
+    is_rise_undated_ = follows_outage && has_unresolved_spill_;
+  }
   const bool has_stall = !tracker_.has_count() || has_stood_still(level.overflow_start_ms);
   add_flag(ReadingFlag::kIsStalled, has_stall);
   update_alarm(sample.time_ms, is_healthy && !has_stall, log);
@@ -110,9 +114,11 @@ void MeterLogger::assess_spill(const LevelEvidence& level) {
   const bool is_confirmed = tracker_.get_confirmed().time_ms != kNeverMs;
   usable_count_ = is_usable && is_confirmed ? std::min<int>(usable_count_ + 1, UINT8_MAX) : 0;
   const bool is_level_dry = level.level == CrestLevel::kBelow && level.is_only_source;
-  // The level has raised the alarm for the water that a meter shows at its return.
+  // The level has raised the alarm for the water that a meter shows at its return. The water of an outage
+  // does not show that a spill from before it goes on.
   const bool is_rise_past =
-      is_level_dry && tracker_.get_last_rise_ms() <= now_ms_ - (usable_count_ - 1) * kPeriodMs;
+      (is_level_dry && tracker_.get_last_rise_ms() <= now_ms_ - (usable_count_ - 1) * kPeriodMs) ||
+      (is_rise_undated_ && level.level < CrestLevel::kUncertain);
   // A rise that is not confirmed yet may be a blip, unless the level agrees with it.
   const bool is_counting = has_recent_rise() && !(is_usable && is_rise_past) &&
                            (is_spill_open_ || last_move_ms_ >= tracker_.get_last_rise_ms() ||
@@ -120,7 +126,8 @@ void MeterLogger::assess_spill(const LevelEvidence& level) {
   const bool is_overflowing = level.overflow_start_ms != INT64_MAX && level.level == CrestLevel::kOver;
   is_spilling_ = is_counting || (is_usable ? has_stall_ && is_overflowing : level.level == CrestLevel::kOver);
 
-  const bool has_waited = usable_count_ * kPeriodMs >= compute_stop_delay_ms();
+  const bool has_waited = usable_count_ * kPeriodMs >= compute_stop_delay_ms() &&
+                          !(is_rise_undated_ && has_recent_rise() && !is_level_dry);
   const bool lacks_level = level.missing_start_ms != INT64_MAX;
   const bool has_ended = is_usable ? has_waited && !is_overflowing && !tracker_.has_pending_rise() &&
                                          (!lacks_level || has_counted_without_level(level))

@@ -91,6 +91,7 @@ class MeterLogger {
   bool is_spilling_ : 1 = false;
   bool is_unobserved_ : 1 = false;
   bool has_unresolved_spill_ : 1 = true;  // An earlier boot may have reported one.
+  bool is_rise_undated_ : 1 = false;      // The last rise is that of an outage that began in a spill.
   uint8_t usable_count_ = 0;  // Samples in a row at which the meter has had a confirmed count. Saturates.
   const SiteConfig& site_;
   int64_t now_ms_ = 0;

@@ -60,7 +60,7 @@ bool SpillLogger::scan_totalisers(const Sample& sample, EventLog& log) {
     const float depth_m = std::exchange(depth_m_, NAN);
     // That level is of the previous sample, which an outage makes too old.
     const bool follows_outage = sample.time_ms - state_.previous_scan_ms > kMaxObservedGapMs;
-    state_.crest->add_sample(sample.time_ms, follows_outage ? NAN : depth_m);
+    state_.crest->add_sample(sample.time_ms, depth_m, follows_outage);
   }
   if (state_.level != nullptr) {
     has_new_spill = state_.level->log_level(*state_.crest, sample.time_ms, log);
