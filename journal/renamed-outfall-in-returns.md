@@ -13,7 +13,7 @@ A name without a part has no row. A name that returns has one row for both its p
 
 **Cost.** `coverage_percent` is that of the name's own part. A report reads the historian's configuration.
 
-**What remains.** Names are not joined if an old one is still in the model or has had another meter, as after a swap: it is then another outfall's name too. An outfall without a meter has nothing that links its two names.
+**What remains.** Names are not joined if an old one is still in the model or has had another meter, as after a swap: it is then another outfall's name too. An outfall without a meter has nothing that links its two names, so its new name is unknown in earlier periods.
 
 **Test.** `test_each_name_of_a_renamed_outfall_has_its_own_time_and_one_12_24_sequence`, which fails on the programs of 210266ca. The tester's script exited 1 before and 0 after.
 
@@ -34,3 +34,26 @@ A first version also took a latest boot that began at the last reading, which is
 
 The next tester began the period after the `apply`, while the PLC was still down. The new name then had a complete row with no spill, and the gap was in a row of the old name.
 The store does not show when in the outage the rename happened, so either boundary gives one false row. An outage that ends at the rename is now unknown under both names. The same test requires that.
+
+## The old name stayed on the dashboard, and in returns without a meter
+
+**Found by** a tester. The old name was an unknown outfall for ever, on the page and in SCADA, so the city's total always read "at least". Without a meter, it also had an incomplete row in every later return.
+
+**Cause.** Only the report knew of renames, and only from a meter's identity.
+
+**Fix.** A name has ended once it has left the model and a later boot of its site has read another outfall. The dashboard then keeps only its total, and an unmetered name's part of a return ends at that boot.
+Joining two unmetered names was rejected, by reasoning: a reverted rename reuses the totaliser, so past spills could move to the other name.
+
+**Cost.** SCADA no longer has the old name's metrics. An outfall that is deleted from a site with a second one ends on the dashboard too. A name that moves to another site as it is renamed still stays there.
+
+**Tests.** `test_the_dashboard_does_not_list_the_old_name_of_an_outfall_as_unknown` and `test_a_later_return_omits_the_old_name_of_an_outfall_without_a_meter`, both seen to fail without the fix. `test_the_old_name_of_an_outfall_is_not_unknown` checks the tile in a browser.
+
+## A complete row with no coverage
+
+**Found by** two testers. In a period that began between the old name's last dry reading and the `apply`, that name had a row with the whole period's dates, a coverage of 0 and `complete` true.
+
+**Cause.** Its part was only the restart, which no reading covers. The equal counts on both sides prove that it was dry, so its zeros were true, but the row read as a month without a reading.
+
+**Fix.** Such a part has no row. A period that lies wholly inside a dry restart still is complete with a coverage of 0, with or without a rename.
+
+**Test.** `test_a_name_without_a_reading_or_an_unknown_interval_has_no_row`, seen to fail without the fix.

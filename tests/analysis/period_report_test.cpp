@@ -1,6 +1,9 @@
 // A deployment's report of a period: its edges, its rain, and how much of the store it reads.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
+#include <cstdlib>
+#include <numeric>
 #include <random>
 
 #include "analysis/report/deployment_history.h"
@@ -337,6 +340,20 @@ TEST_F(PeriodReport, WaterOfAnOutageAddsItsVolumeAndOneCountButNoDuration) {
               StartsWith("1,5,1,0,1,3.000000,0.000000,70.0,false,"));
 }
 
+// A spill at 22:00, which the stopped PLC did not count, has opened the block that holds the one at 03:00.
+TEST_F(PeriodReport, KnownBugABlockThatBeganInAnOutageCountsInTheNextPeriod) {
+  log_until(10 * kDayMs - 3 * kHourMs);
+  now_ms += 2 * kHourMs;
+  log_boot();
+  log_until(10 * kDayMs + 3 * kHourMs);
+  log_until(now_ms + kMinuteMs, 10);
+  log_until(12 * kDayMs);
+  commit_log();
+  const SpillSummary summary = summarise_spills(read_outfall({10 * kDayMs, 11 * kDayMs}));
+  EXPECT_EQ(summary.spill_count, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(summary.count_12_24, 0), "count_12_24");
+}
+
 TEST_F(PeriodReport, AnyFlowCountsByThe12And24HourRule) {
   log_until(2 * kDayMs);
   total_ml += 500;
@@ -535,7 +552,18 @@ TEST_P(RandomPeriods, AddUpToTheWholeHistory) {
   EXPECT_EQ(sum_periods(), whole);
 }
 
-INSTANTIATE_TEST_SUITE_P(, RandomPeriods, testing::Values(0, 1, 34));
+// PERIOD_SEED_COUNT selects that many other seeds.
+std::vector<int> list_period_seeds() {
+  const char* count_text = std::getenv("PERIOD_SEED_COUNT");
+  if (count_text == nullptr) {
+    return {0, 1, 34};
+  }
+  std::vector<int> seeds(std::stoul(count_text));
+  std::iota(seeds.begin(), seeds.end(), 610'000);
+  return seeds;
+}
+
+INSTANTIATE_TEST_SUITE_P(, RandomPeriods, testing::ValuesIn(list_period_seeds()));
 
 TEST(PeriodOptions, TakeDatesTimesAndOffsets) {
   EXPECT_EQ(parse_period({"2100-01-02", "2100-01-03T01:30+01:00"}, kCalendar),

@@ -113,3 +113,28 @@ def test_a_revoked_and_removed_gauge_is_no_part_of_a_later_return(running_pilot:
     pilot.run_command("report", "--from", time.strftime("%FT%TZ", time.gmtime(start_unix_s + last_s + 1)))
     with open(pilot.deployment / "daily_rain.csv") as file:
         assert {row["site"] for row in csv.DictReader(file)} == {"N3"}
+
+
+def test_revoking_a_dead_gauge_changes_no_past_return(running_pilot: Pilot) -> None:
+    def wait_for_duration(duration_s: int) -> str:
+        end_s = pilot.query("SELECT time_ms / 1000 FROM heartbeat")[0][0] + duration_s
+        wait_until(lambda: pilot.query("SELECT 1 FROM heartbeat WHERE time_ms > ?", 1000 * end_s))
+        return time.strftime("%FT%TZ", time.gmtime(start_unix_s + end_s))
+
+    def list_gauges(start: str, end: str) -> set[str]:
+        pilot.run_command("report", "--from", start, "--to", end)
+        with open(pilot.deployment / "daily_rain.csv") as file:
+            return {row["site"] for row in csv.DictReader(file)}
+
+    pilot = running_pilot
+    start_unix_s = pilot.read_config("historian")["program"]["calendar"]["start_unix_s"]
+    wait_until(lambda: pilot.list_sites_with("rain") == ["N3", "N7"])
+    pilot.kill_program("N7")
+    past_period = wait_for_duration(30), wait_for_duration(10)
+    wait_for_duration(480)  # An outage is reported in this time.
+    assert list_gauges(*past_period) == {"N3", "N7"}
+    pilot.run_command("revoke", "N7")
+    later_period = wait_for_duration(10), wait_for_duration(10)
+    wait_for_duration(360)
+    assert list_gauges(*past_period) == {"N3", "N7"}
+    assert list_gauges(*later_period) == {"N3"}

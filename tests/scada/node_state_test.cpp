@@ -69,6 +69,20 @@ class NodeStateTest : public testing::Test {
   LiveState state_{.phase = RunPhase::kRunning};
 };
 
+TEST_F(NodeStateTest, RainIsALowerBoundWhileItsSiteCannotLogOrHasABacklog) {
+  for (SiteIndex site = 0; site < 3; ++site) {
+    city_.sites[site].rain_gauge = site;
+    state_.rain_gauges.push_back({.site = site, .logged_ms = 0});
+  }
+  raise_alarm(1, AlarmCode::kLogFailure);
+  state_.statuses[2].backlog_since_ms = 0;
+  EXPECT_THAT(read_metric(0, "Rain/Last Hour"), FieldsAre(MetricValue(0.0), Quality::kGood));
+  EXPECT_THAT(read_metric(1, "Rain/Last Hour"), FieldsAre(MetricValue(0.0), Quality::kBad));
+  for (SiteIndex site = 0; site < 3; ++site) {
+    EXPECT_EQ(read_metric(site, "Rain/Is Lower Bound").first, MetricValue(site > 0)) << site;
+  }
+}
+
 TEST_F(NodeStateTest, ASuspectOrRejectedLevelIsBad) {
   raise_alarm(1, AlarmCode::kSuspectSensor);
   state_.statuses[2].depth_m = NAN;

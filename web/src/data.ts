@@ -504,6 +504,8 @@ export interface LiveState {
   }[];
   /** The river nodes of which it is not known whether they spill now. */
   unknown_outfalls?: number[];
+  /** The old names of renamed outfalls. */
+  former_outfalls?: number[];
   rain_gauges: RainGauge[];
   orders: Order[];
   /** Most urgent first. */

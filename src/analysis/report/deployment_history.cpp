@@ -57,6 +57,15 @@ int64_t find_last_reading_ms(std::span<const TotaliserId> totalisers,
   return last_ms;
 }
 
+// The start of the boot after the last reading of `totaliser`, or INT64_MAX.
+int64_t find_next_boot_ms(TotaliserId totaliser, std::span<const std::vector<MeterLedger>> ledgers,
+                          RecordDates& dates) {
+  const std::span<const BootDates> boots = dates.read_boots(totaliser.site);
+  const auto boot = std::ranges::upper_bound(boots, ledgers[totaliser.site][totaliser.index].state.epoch, {},
+                                             &BootDates::epoch);
+  return boot == boots.end() ? INT64_MAX : boot->get_start_ms();
+}
+
 // The boot in which `totaliser` has its first reading from `from_ms` on, or null.
 const BootDates* find_first_reading_boot(TotaliserId totaliser, int64_t from_ms, int64_t last_ms,
                                          RecordDates& dates) {
@@ -153,8 +162,21 @@ void share_outage_of_rename(const OutfallSpills& earlier, int64_t rename_ms, int
   }
 }
 
-// `weight` is the fraction of their joint time that `later` has.
-void append_part(const OutfallSpills& later, double weight, OutfallSpills& outfall) {
+// Whether `part` has only the dry time between a name's last reading and the boot with the next name.
+bool is_restart_of_rename(const OutfallSpills& outfall, const OutfallPart& part,
+                          std::span<const OutfallPart> parts) {
+  return outfall.coverage_fraction == 0 && outfall.spills.empty() && outfall.unknown_intervals.empty() &&
+         !outfall.unknown_from_ms && !outfall.unconfirmed_from_ms &&
+         std::ranges::any_of(parts, [&](const OutfallPart& later) {
+           return later.period.from_ms == part.period.to_ms &&
+                  later.total.totalisers == part.total.totalisers;
+         });
+}
+
+void append_part(const OutfallSpills& later, OutfallSpills& outfall) {
+  outfall.named_duration_ms += later.named_duration_ms;
+  const double weight =
+      static_cast<double>(later.named_duration_ms) / static_cast<double>(outfall.named_duration_ms);
   std::ranges::copy(later.spills, std::back_inserter(outfall.spills));
   std::ranges::copy(later.unknown_intervals, std::back_inserter(outfall.unknown_intervals));
   outfall.coverage_fraction += weight * (later.coverage_fraction - outfall.coverage_fraction);
@@ -201,8 +223,8 @@ DeploymentHistory::DeploymentHistory(const StoreLocation& location, const Calend
   }
 }
 
-std::vector<OutfallSpills> DeploymentHistory::read_spills(
-    std::span<const RenamedMeter> renamed_meters) const {
+std::vector<OutfallSpills> DeploymentHistory::read_spills(std::span<const RenamedMeter> renamed_meters,
+                                                          const NodePredicate& is_in_model) const {
   const std::vector<SiteStatus> statuses = reader_.read_statuses();
   const std::vector<std::vector<MeterLedger>> ledgers = reader_.read_ledgers();
   const SpillSource source{*dates_, statuses, first_ms_, now_ms_};
@@ -211,7 +233,11 @@ std::vector<OutfallSpills> DeploymentHistory::read_spills(
        list_spill_totals(catalogue_, ledgers, statuses, now_ms_, read_latest_boots(reader_, ledgers))) {
     if (total.is_river) {
       const TotaliserId first = total.totalisers.front();
-      parts.push_back({catalogue_[first.site].totalisers[first.index].node, total, record_period_});
+      OutfallPart& part = parts.emplace_back(
+          OutfallPart{catalogue_[first.site].totalisers[first.index].node, total, record_period_});
+      if (total.is_level_only && total.is_succeeded && is_in_model && !is_in_model(part.name)) {
+        part.period.to_ms = part.period.clamp_ms(find_next_boot_ms(total.newest, ledgers, *dates_));
+      }
     }
   }
   for (const RenamedMeter& meter : renamed_meters) {
@@ -248,16 +274,13 @@ std::vector<OutfallSpills> DeploymentHistory::read_spills(
     }
   }
   std::vector<OutfallSpills> rows;
-  int64_t row_duration_ms = 0;
   for (size_t index = 0; index < parts.size(); ++index) {
-    const int64_t duration_ms = parts[index].period.compute_overlap_ms(period_.from_ms, period_.to_ms);
-    if (!rows.empty() && rows.back().name == parts[index].name) {
-      row_duration_ms += duration_ms;
-      append_part(outfalls[index], static_cast<double>(duration_ms) / static_cast<double>(row_duration_ms),
-                  rows.back());
-    } else {
-      row_duration_ms = duration_ms;
-      rows.push_back(std::move(outfalls[index]));
+    OutfallSpills& outfall = outfalls[index];
+    outfall.named_duration_ms = parts[index].period.compute_overlap_ms(period_.from_ms, period_.to_ms);
+    if (!rows.empty() && rows.back().name == outfall.name) {
+      append_part(outfall, rows.back());
+    } else if (!is_restart_of_rename(outfall, parts[index], parts)) {
+      rows.push_back(std::move(outfall));
     }
   }
   return rows;

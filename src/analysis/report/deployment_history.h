@@ -33,7 +33,9 @@ class DeploymentHistory {
   std::vector<GaugeRain> read_rain(TimeRange period) const { return rain_reader_->read_rain(period); }
   // Of each river outfall, by name. They are clipped to the period, and their times count from its start.
   // A name of `renamed_meters` has only the time in which it was in use, and no entry without any.
-  std::vector<OutfallSpills> read_spills(std::span<const RenamedMeter> renamed_meters = {}) const;
+  // So has the old name of an outfall without a meter, which `is_in_model` rejects.
+  std::vector<OutfallSpills> read_spills(std::span<const RenamedMeter> renamed_meters = {},
+                                         const NodePredicate& is_in_model = {}) const;
 
  private:
   void classify_weather(std::span<OutfallSpills> outfalls) const;

@@ -12,6 +12,7 @@
 #include "analysis/report/verification_description.h"
 #include "operations/deployment/storage_file.h"
 #include "operations/page/site_mode.h"
+#include "services/historian/store/status_rows.h"
 #include "simulation/harness/run_directory.h"
 
 namespace stormmesh {
@@ -57,11 +58,22 @@ PageJson describe_site(const CatalogueSite& site, SiteStatus status, const SiteC
           {"gap_count", counts.get_count(RecordKind::kGap)}};
 }
 
-std::vector<SiteIndex> list_mapped_gauges(const Deployment& deployment) {
+// A retired site was in service up to its last status, or the last report of its outage.
+std::vector<SiteIndex> list_gauges_in_service(std::span<const ControllerConfig> configs,
+                                              const DeploymentHistory& history) {
+  const Catalogue& catalogue = history.get_catalogue();
+  const std::vector<StatusRow> rows = read_status_rows(history.get_reader().get_database());
   std::vector<SiteIndex> sites;
-  for (const ControllerConfig& config : deployment.load_sites()) {
-    if (config.site.has_rain_gauge && config.state != ServiceState::kRetired) {
-      sites.push_back(config.site.site);
+  for (const ControllerConfig& config : configs) {
+    const SiteIndex site = config.site.site;
+    // The file of a revoked site stays as it was.
+    const bool is_retired =
+        config.state == ServiceState::kRetired || (site < catalogue.size() && catalogue[site].is_retired);
+    const bool was_in_service =
+        site < rows.size() &&
+        std::max(rows[site].sampled_ms.value_or(0), rows[site].reported_ms) >= history.get_period().to_ms;
+    if (config.site.has_rain_gauge && (!is_retired || was_in_service)) {
+      sites.push_back(site);
     }
   }
   return sites;
@@ -102,8 +114,8 @@ std::vector<std::filesystem::path> write_deployment_report(const std::filesystem
                                                            const PeriodOptions& period_options,
                                                            const std::filesystem::path& output_directory) {
   const Deployment deployment(directory);
-  std::future<std::vector<SiteIndex>> mapped_gauges =
-      std::async(std::launch::async, list_mapped_gauges, std::cref(deployment));
+  std::future<std::vector<ControllerConfig>> configs =
+      std::async(std::launch::async, &Deployment::load_sites, &deployment);
   const DeploymentHistory history(deployment, period_options);
   const HistorianReader& reader = history.get_reader();
   const Catalogue& catalogue = history.get_catalogue();
@@ -111,22 +123,21 @@ std::vector<std::filesystem::path> write_deployment_report(const std::filesystem
   std::future<LogSummary> pending_summary = std::async(
       std::launch::async, summarise_logs, reader.get_database().get_location(), history.get_record_period());
   std::vector<GaugeRain> gauges = history.read_rain(period);
-  std::vector<SiteIndex> gauge_sites = mapped_gauges.get();
-  // The file of a revoked site stays as it was.
-  std::erase_if(gauge_sites,
-                [&](SiteIndex site) { return site < catalogue.size() && catalogue[site].is_retired; });
-  add_silent_gauges(reader.get_database(), period, gauge_sites, gauges);
-  const SpillReturn spill_return{catalogue,
-                                 deployment.get_record().calendar.start_unix_s,
-                                 period,
-                                 history.read_spills(list_renamed_meters(deployment)),
-                                 std::move(gauges),
-                                 history.get_record_period().to_ms == INT64_MAX};
+  add_silent_gauges(reader.get_database(), period, list_gauges_in_service(configs.get(), history), gauges);
+  const NodePredicate is_in_model = load_node_predicate(deployment);
+  const SpillReturn spill_return{
+      catalogue,
+      deployment.get_record().calendar.start_unix_s,
+      period,
+      history.read_spills(list_renamed_meters(deployment, is_in_model), is_in_model),
+      std::move(gauges),
+      history.get_record_period().to_ms == INT64_MAX};
   auto [counts, revocations, verification] = pending_summary.get();
 
   const int64_t duration_ms = period.to_ms - period.from_ms;
   const int64_t start_unix_s = spill_return.start_unix_s + period.from_ms / 1000;
-  PageJson data = describe_spills(spill_return.outfalls);
+  const std::vector<OutfallSpills> rows = spill_return.list_rows();
+  PageJson data = describe_spills(rows);
   data.erase("min_counted_flow_lps");
   data["start_unix_s"] = start_unix_s;
   data["duration_s"] = duration_ms / 1000;
@@ -147,7 +158,7 @@ std::vector<std::filesystem::path> write_deployment_report(const std::filesystem
   std::vector<std::filesystem::path> paths;
   for (const auto& [name, text] :
        {std::pair{kReportFileName, format_page("deployment", data)},
-        {kSpillsFileName, format_spills_csv(spill_return.outfalls, start_unix_s, duration_ms, true)},
+        {kSpillsFileName, format_spills_csv(rows, start_unix_s, duration_ms, true)},
         {kReturnFileName, spill_return.format_outfalls_csv()},
         {kDailyRainFileName, spill_return.format_rain_csv()}}) {
     write_text_file(paths.emplace_back(output_directory / name), text);

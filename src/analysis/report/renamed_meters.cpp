@@ -9,7 +9,20 @@
 
 namespace stormmesh {
 
-std::vector<RenamedMeter> list_renamed_meters(const Deployment& deployment) {
+NodePredicate load_node_predicate(const Deployment& deployment) {
+  if (!exists(deployment.get_network_path())) {
+    return [](const std::string& /*node*/) { return true; };
+  }
+  std::set<std::string> model_keys;
+  for (const City city = load_network(deployment.get_network_path()); const Node& node : city.model.nodes) {
+    model_keys.insert(make_node_key(node.name));
+  }
+  return
+      [keys = std::move(model_keys)](const std::string& node) { return keys.contains(make_node_key(node)); };
+}
+
+std::vector<RenamedMeter> list_renamed_meters(const Deployment& deployment,
+                                              const NodePredicate& is_in_model) {
   // Only the configuration says which meter a totaliser reads.
   const Catalogue catalogue = deployment.load_historian().make_settings(deployment.get_directory()).catalogue;
   std::map<std::string, std::multimap<uint32_t, TotaliserId>> totalisers_by_meter;  // And by generation.
@@ -39,17 +52,10 @@ std::vector<RenamedMeter> list_renamed_meters(const Deployment& deployment) {
       meters.push_back(std::move(names));
     }
   }
-  if (meters.empty() || !exists(deployment.get_network_path())) {
-    return {};
-  }
-  std::set<std::string> model_keys;
-  for (const City city = load_network(deployment.get_network_path()); const Node& node : city.model.nodes) {
-    model_keys.insert(make_node_key(node.name));
-  }
   std::erase_if(meters, [&](const RenamedMeter& names) {
     return std::ranges::any_of(names, [&](const MeterName& name) {
       return meters_by_node[name.node_key].size() > 1 ||
-             (name.node_key != names.back().node_key && model_keys.contains(name.node_key));
+             (name.node_key != names.back().node_key && is_in_model(name.node_key));
     });
   });
   return meters;

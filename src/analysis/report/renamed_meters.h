@@ -17,7 +17,10 @@ struct MeterName {
 // Oldest first. A name recurs after a rename was reverted.
 using RenamedMeter = std::vector<MeterName>;
 
+// By the model that was last applied. It accepts every name if `deployment` has no copy of that.
+NodePredicate load_node_predicate(const Deployment& deployment);
+
 // Leaves out a meter if another outfall has, or has had, one of its names.
-std::vector<RenamedMeter> list_renamed_meters(const Deployment& deployment);
+std::vector<RenamedMeter> list_renamed_meters(const Deployment& deployment, const NodePredicate& is_in_model);
 
 }  // namespace stormmesh

@@ -63,7 +63,27 @@ PageJson describe_rain_summary(const RainSummary& rain) {
           {"coverage_fraction", rain.coverage_fraction}};
 }
 
+// A site may have failed since its last reading, so a complete row cannot include that time.
+bool ends_at_last_reading(const SpillReturn& spill_return, const OutfallSpills& outfall) {
+  return spill_return.ends_at_present && outfall.unconfirmed_from_ms > 0 &&
+         summarise_spills(outfall).is_complete;
+}
+
 }  // namespace
+
+std::vector<OutfallSpills> SpillReturn::list_rows() const {
+  std::vector<OutfallSpills> rows = outfalls;
+  for (OutfallSpills& row : rows) {
+    const int64_t row_duration_ms =
+        row.named_duration_ms - (period.to_ms - period.from_ms - row.unconfirmed_from_ms.value_or(0));
+    if (ends_at_last_reading(*this, row) && row_duration_ms > 0) {
+      row.coverage_fraction =
+          std::min(1.0, std::round(row.coverage_fraction * static_cast<double>(row.named_duration_ms)) /
+                            static_cast<double>(row_duration_ms));
+    }
+  }
+  return rows;
+}
 
 std::string SpillReturn::format_outfalls_csv() const {
   std::string text =
@@ -71,16 +91,12 @@ std::string SpillReturn::format_outfalls_csv() const {
       "volume_m3,suspect_volume_m3,coverage_percent,complete,provisional,rain_mm,rain_coverage_percent\n";
   const int64_t duration_ms = period.to_ms - period.from_ms;
   std::map<int64_t, std::string> rain_by_duration_ms;
-  for (const OutfallSpills& outfall : outfalls) {
+  for (const OutfallSpills& outfall : list_rows()) {
     SpillSummary summary = summarise_spills(outfall);
-    // A site may have failed since its last reading, so a complete row cannot include that time.
-    const bool is_shortened = ends_at_present && summary.is_complete && outfall.unconfirmed_from_ms > 0;
+    const bool is_shortened = ends_at_last_reading(*this, outfall);
     summary.is_complete &= is_shortened || !outfall.unconfirmed_from_ms;
     const int64_t row_duration_ms = is_shortened ? outfall.unconfirmed_from_ms.value_or(0) : duration_ms;
     const TimeRange row_period{period.from_ms, period.from_ms + row_duration_ms};
-    const double coverage_fraction =
-        std::min(1.0, std::round(outfall.coverage_fraction * static_cast<double>(duration_ms)) /
-                          static_cast<double>(row_duration_ms));
     std::string& rain = rain_by_duration_ms[row_duration_ms];
     if (rain.empty()) {
       rain = format_rain_fields(summarise_rain(gauges, row_period));
@@ -95,8 +111,9 @@ std::string SpillReturn::format_outfalls_csv() const {
     text += fmt::format("{},{},{},{},{},{},{},{},{}\n", escape_csv_field(outfall.name),
                         format_utc_interval(start_unix_s, row_period.from_ms, row_period.to_ms), counts,
                         is_unknown || !summary.has_every_volume ? "" : format_spill_volume(summary.volume_ml),
-                        format_spill_volume(summary.suspect_ml), format_coverage_percent(coverage_fraction),
-                        summary.is_complete, summary.is_provisional || outfall.unconfirmed_from_ms, rain);
+                        format_spill_volume(summary.suspect_ml),
+                        format_coverage_percent(outfall.coverage_fraction), summary.is_complete,
+                        summary.is_provisional || outfall.unconfirmed_from_ms, rain);
   }
   return text;
 }

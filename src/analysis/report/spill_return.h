@@ -23,6 +23,8 @@ struct SpillReturn {
   std::vector<GaugeRain> gauges;
   bool ends_at_present = false;  // Each row then ends at its outfall's last reading.
 
+  // `outfalls`, each with the coverage of the time up to the end of its row.
+  std::vector<OutfallSpills> list_rows() const;
   std::string format_outfalls_csv() const;
   std::string format_rain_csv() const;
   // `RecordedRain` in web/src/data.ts.

@@ -56,6 +56,7 @@ struct OutfallSpills {
   // The period without each outage that crosses an end of it, and in which water has spilled at an unknown
   // time. Nothing outside it counts as a spill of the period.
   TimeRange dated_period;
+  int64_t named_duration_ms = 0;  // In a deployment: the part of the period that `coverage_fraction` is of.
 };
 
 // By site and epoch.

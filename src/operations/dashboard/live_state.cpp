@@ -110,10 +110,16 @@ void read_data(const HistorianReader& reader, const City& city, bool is_deployme
       state.rain_gauges.push_back(read_recent_rain(reader, site, state.statuses[site], state.time_ms));
     }
   }
-  for (const SpillTotal& total : list_spill_totals(catalogue, ledgers, state.statuses, state.time_ms,
-                                                   read_latest_boots(reader, ledgers))) {
+  for (SpillTotal& total : list_spill_totals(catalogue, ledgers, state.statuses, state.time_ms,
+                                             read_latest_boots(reader, ledgers))) {
     const auto [site, index] = total.newest;
     const uint32_t node = resolve_totaliser_node(city, catalogue, site, index);
+    // load_deployed_city adds a node that has left the model without any link.
+    if (is_deployment && total.is_succeeded && city.logger_by_node[node] == kNoSiteIndex &&
+        city.adjacency.get_links(node).empty()) {
+      state.former_outfalls.push_back(node);
+      total.is_silent = total.awaits_backlog = are_spilling[site][index] = false;
+    }
     append_spill(total, node, are_spilling[site][index],
                  is_deployment && city.logger_by_node[node] != kNoSiteIndex, state);
   }

@@ -54,6 +54,7 @@ struct LiveState {
   std::vector<uint32_t>
       nodes_without_counter;  // The total may be behind, or is the 0 of an outfall that nothing meters.
   std::vector<uint32_t> silent_outfalls;  // River nodes where a spill now might not be reported.
+  std::vector<uint32_t> former_outfalls;  // The old names of renamed ones. Only their totals remain.
   std::vector<RecentRain> rain_gauges;
   std::vector<StoredRecord> permits;           // The caller of read_live_state adds these; see PermitReader.
   std::vector<StoredOrder> orders;             // See HistorianReader::read_current_orders.

@@ -61,7 +61,7 @@ std::vector<OutfallState> list_outfall_states(const LiveState& state, const City
   const std::vector<SiteIndex> sites = list_observing_sites(state, city);
   std::vector<OutfallState> outfalls;
   for (uint32_t node = 0; const std::optional<LoggedSpill>& counter : list_counters(state, city)) {
-    if (is_river(city.discharge_classes[node])) {
+    if (is_river(city.discharge_classes[node]) && std::ranges::count(state.former_outfalls, node) == 0) {
       outfalls.push_back({.node = node,
                           .site = sites[node],
                           .counter = counter,

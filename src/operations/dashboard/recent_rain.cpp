@@ -51,7 +51,8 @@ std::vector<StoredRecord> read_rain_records(const HistorianReader& reader, SiteI
 }
 
 const char* get_gauge_state_name(const SiteStatus& status) {
-  if (!is_reporting(status) || has_alarm(status, AlarmCode::kPlcFailure)) {
+  if (!is_reporting(status) || has_alarm(status, AlarmCode::kPlcFailure) ||
+      has_alarm(status, AlarmCode::kLogFailure)) {
     return "unknown";
   }
   return has_alarm(status, AlarmCode::kRainGaugeFault) ? "dead" : "counting";
@@ -87,8 +88,9 @@ PageJson describe_recent_rain(const RecentRain& rain, const SiteStatus& status) 
   if (rain.logged_ms) {
     json["logged_s"] = *rain.logged_ms / 1000;
     json["last_hour_mm"] = static_cast<double>(rain.last_hour_um) / 1000;
-    json["is_lower_bound"] =
-        rain.has_lost_tips || state != "counting" || status.catch_up_stage != CatchUpStage::kComplete;
+    json["is_lower_bound"] = rain.has_lost_tips || state != "counting" ||
+                             status.catch_up_stage != CatchUpStage::kComplete ||
+                             status.backlog_since_ms.has_value();
   }
   return json;
 }

@@ -134,6 +134,7 @@ PageJson describe_live_state(const LiveState& state, const City& city) {
           {"sites", std::move(sites)},
           {"spills", describe_each(state.spills, describe_spill)},
           {"unknown_outfalls", unknown_outfalls},
+          {"former_outfalls", state.former_outfalls},
           {"silent_historians", state.silent_historians},
           {"rain_gauges", describe_each(state.rain_gauges,
                                         [&](const RecentRain& rain) {

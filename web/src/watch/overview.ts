@@ -68,7 +68,9 @@ export function hasSuspectSensor({ alarms }: SiteStatus): boolean {
 /** Whether the site's spill totals and its events may be behind. */
 export function isLogIncomplete(status: SiteStatus): boolean {
   return (
-    !isReporting(status) || status.catch_up !== undefined || Boolean(status.alarms?.includes("log_backlog"))
+    !isReporting(status) ||
+    status.catch_up !== undefined ||
+    Boolean(status.alarms?.some((alarm) => alarm === "log_backlog" || alarm === "log_failure"))
   );
 }
 
@@ -142,7 +144,7 @@ function createSpillTile({ nodes }: Network, state: LiveState): HTMLElement {
       (node, index) =>
         node.discharge === discharge &&
         (node.logger === undefined
-          ? discharge === "river"
+          ? unknownNodes.has(index) || !state.former_outfalls?.includes(index)
           : isLogIncomplete(state.sites[node.logger]) || unknownNodes.has(index)),
     ).length;
     const totalMl = spills.reduce((sum, { total_ml }) => sum + total_ml, 0);

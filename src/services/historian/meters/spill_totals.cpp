@@ -164,6 +164,11 @@ std::vector<SpillTotal> list_spill_totals(const Catalogue& catalogue,
     total.is_former_class =
         total.is_river != present_classes.at(make_node_key(site.totalisers[total.newest.index].node));
     total.has_ended = total.is_former_class && lacks_boot_reading(total.newest);
+    for (uint16_t index = 0; total.is_river && index < site.totalisers.size(); ++index) {
+      total.is_succeeded |=
+          site.totalisers[index].is_river &&
+          get_ledger({total.newest.site, index}).state.epoch > get_ledger(total.newest).state.epoch;
+    }
     total.is_silent =
         site.is_retired || lacks_boot_reading(total.newest) ||
         is_meter_silent(statuses[total.newest.site], get_ledger(total.newest), total.is_river, now_ms);

@@ -45,6 +45,7 @@ struct SpillTotal {
   bool awaits_backlog = false;      // Readings of its site's last outage or spill may still be on their way.
   bool is_former_class = false;     // The node has since changed between river outfall and street.
   bool has_ended = false;           // That holds, and its site books no more to this class.
+  bool is_succeeded = false;  // A later boot of its site has read another river totaliser, and not this one.
 
   bool is_current() const { return !is_behind && !is_silent; }
 };

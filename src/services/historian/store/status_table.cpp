@@ -280,7 +280,10 @@ void StatusTable::add_liveness_report(const StatusEntry& entry, const LivenessRe
   if (!is_witness || is_stale) {
     return;
   }
-  rows_[report.site].reported_ms = entry.time_ms;
+  // A neighbour polls a revoked site until its next boot. Reports take this time as one of its service.
+  if (!catalogue_[report.site].is_retired) {
+    rows_[report.site].reported_ms = entry.time_ms;
+  }
   if (report.silence_s == 0) {
     sites_[report.site].expected_since_ms.reset();
     set_reachability(report.site, Reachability::kReachable, entry.time_ms);
