@@ -24,9 +24,13 @@ Each new test was seen to fail with the fix undone. The tester's script exits 0 
 
 **Test.** `ReturnedAlarms.ALaterOutageOfItsGatewayKeepsAReturnedReplicaAlarm`, seen to fail without the fix. The tester's script exits 0.
 
-## Open: a dead backhaul at rest (YR6)
+## A dead backhaul at rest (YR6)
 
 **Found by** a tester. At rest, a backhaul that is down for 700 s pages `replica_failed` and not `down`: the replica's timeout is 4 minutes, and a gateway at rest is missed after up to 19.
-Hiding the alarm was rejected, by reasoning: it is then the only page. A fix would poll a gateway as soon as its replica is silent, with `ReportMonitor::expedite_poll`. That changes the traffic of fault runs, needs a sweep, and has not been tried.
+Hiding the alarm was rejected, by reasoning: it is then the only page.
 
-**Test.** `ExpectedFailure.ADeadBackhaulAtRestIsNoReplicaFailure`.
+**Fix.** The historian starts to poll a gateway once its replica has been silent for a minute, unless a report or a poll is due within 80 s anyway. The series ends in `down` before the replica's 4 minutes are over.
+
+**Cost.** One poll for each silence of a replica. A gateway that dies at rest now shows as `down` in about 8 minutes at most, since a round asks its replica every 5.
+
+**Test.** `StatusOutage.ADeadBackhaulAtRestIsNoReplicaFailure`, seen to fail without the fix.

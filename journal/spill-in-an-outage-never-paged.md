@@ -26,7 +26,7 @@ An age makes that independent of the historian's clock. `StormmeshMissedAlarm` f
 **YR2.** Setting the historian's clock back by 600 s lowered the age of a spill that had paged, so its start seemed to follow the last scrape.
 `/metrics` now also has the stored start, which a step does not change, and a rule keeps the start of each occurrence that a scrape has shown.
 Moving every stored end by the step was rejected, by reasoning: it would misdate the alarms from before the clock went wrong.
-It costs a series for each returned spill or flood. A spill still pages twice if no scrape had it as returned before the step.
+It costs a series for each returned spill or flood.
 
 **YR3.** A historian with a new disk read a site's log from a replica before a status had measured that site's lead of 500 s, and never corrected the alarms' dates.
 The first status now corrects them, and `/metrics` omits a returned alarm until its site has answered or is unreachable.
@@ -34,3 +34,16 @@ Holding the records back was rejected, by reasoning: a restart would lose their 
 A missed spill pages later by the time of that answer. A spill still pages twice if its site's clock is ahead and the site stays unreachable after the disk's loss.
 
 **Tests.** `test_a_falling_age_pages_only_for_another_spill`, `TheFirstStatusCorrectsTheAlarmsOfALogThatArrivedBeforeIt` and `AReturnedSpillIsExportedOnceItsSiteHasAnsweredOrIsUnreachable`, each seen to fail without its fix. Both scripts exit 0.
+
+## Two more faults of the rules
+
+**Found by** a tester's reading and by the fix above. Both were reproduced with `promtool`.
+
+**A cut-off historian masked a missed spill.** It still exported an old `spill` as raised, which counted as a scrape of every later one. A historian's series now counts only unless others alone hear the site, as for the alerts.
+
+**A step of the clock paged a spill twice** if it came between the spill's last scrape and its first as returned. The rule now also knows a spill by the start that it had while active. A flood has no such series, and can still page twice.
+
+**Tests.** `test_an_isolated_historians_old_spill_masks_no_missed_spill` and `test_a_clock_step_before_a_spill_is_scraped_as_returned_pages_only_another_spill`, both seen to fail with the old rules.
+
+**Open.** On a new disk, nothing measures the fast clock of an unreachable site, so its old spill has the dates of a new one. Waiting for the site would leave a missed spill unpaged for as long as it is dead, which is worse.
+The expected failure is `KnownBugAnUnreachableSitesFastClockMakesAnOldSpillPageAgain`.

@@ -33,8 +33,12 @@ groups:
             unless on (job, instance, site) instance:stormmesh_site_reporting:outdated)
           or job:stormmesh_active_alarm:held
 
+      # It lasts 40 s at least, since Alertmanager drops an alert that ends within its `group_wait`.
       - alert: StormmeshAlarm
-        expr: job:stormmesh_active_alarm:latched{priority="high"}
+        expr: >
+          job:stormmesh_active_alarm:latched{priority="high"}
+          or (max_over_time(job:stormmesh_active_alarm:latched{priority="high"}[40s])
+              unless job:stormmesh_active_alarm:latched offset 40s)
         labels: {priority: high}
         annotations: &alarm_annotations
           summary: >-
@@ -72,7 +76,8 @@ groups:
       - record: job:stormmesh_raised_alarm:timestamp
         expr: >
           max by (job, alarm, site) (
-            timestamp(stormmesh_raised_alarm{alarm=~"spill|flood"})
+            (timestamp(stormmesh_raised_alarm{alarm=~"spill|flood"})
+             unless on (job, instance, site) instance:stormmesh_site_reporting:outdated)
             or timestamp(stormmesh_shelved_alarm{alarm=~"spill|flood"})
             or timestamp(ALERTS{alertname="StormmeshMissedAlarm"} offset 2m))
 
@@ -84,13 +89,16 @@ groups:
             timestamp(stormmesh_returned_alarm_age_seconds) - stormmesh_returned_alarm_age_seconds - 10
             <= on (job, alarm, site) group_left max_over_time(job:stormmesh_raised_alarm:timestamp[3d]))
 
-      # It repeats that comparison, since a scrape may arrive between the two rules.
+      # It repeats that comparison, since a scrape may arrive between the two rules. A spill that a scrape had as
+      # active is known by its start too.
       - alert: StormmeshMissedAlarm
         expr: >
           max without (instance) (
             stormmesh_returned_alarm_age_seconds
             unless (stormmesh_returned_alarm_start_seconds
                     == last_over_time(instance:stormmesh_returned_alarm_start_seconds:scraped[3d]))
+            unless (stormmesh_returned_alarm_start_seconds{alarm="spill"}
+                    == on (job, instance, site) group_left last_over_time(stormmesh_spill_start_seconds[3d]))
             unless (timestamp(stormmesh_returned_alarm_age_seconds) - stormmesh_returned_alarm_age_seconds - 10
                     <= on (job, alarm, site) group_left max_over_time(job:stormmesh_raised_alarm:timestamp[3d])))
         labels: {priority: high}

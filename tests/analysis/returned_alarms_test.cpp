@@ -53,5 +53,16 @@ TEST_F(ReturnedAlarms, AReturnedSpillIsExportedOnceItsSiteHasAnsweredOrIsUnreach
   EXPECT_THAT(format_metrics(state_, city_), has_series);
 }
 
+TEST_F(ReturnedAlarms, EachSilentHistorianHasItsOwnSeries) {
+  state_.store_alarms = {{StoreAlarmKind::kHistorianDown, kNoSite, 300'000}};
+  state_.silent_historians = {"historian", "historian-3"};
+  for (const std::string name : {"active_alarm", "raised_alarm"}) {
+    for (const std::string& historian : state_.silent_historians) {
+      EXPECT_THAT(format_metrics(state_, city_),
+                  testing::HasSubstr(name + R"({alarm="historian_down",site=")" + historian + '"'));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace stormmesh

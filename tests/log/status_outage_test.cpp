@@ -114,7 +114,7 @@ TEST(StatusOutage, P3ATotalIsNotExactUntilTheVolumeOfALongRadioOutageHasArrived)
 }
 
 // The dashboard shows `replica_failed` unless the gateway's outage has been detected.
-TEST(ExpectedFailure, ADeadBackhaulAtRestIsNoReplicaFailure) {
+TEST(StatusOutage, ADeadBackhaulAtRestIsNoReplicaFailure) {
   TestNetwork network(make_chain_plan(4));
   network.run_for(1800);
   for (TestSite& site : network.sites) {
@@ -130,7 +130,8 @@ TEST(ExpectedFailure, ADeadBackhaulAtRestIsNoReplicaFailure) {
       has_false_alarm |= is_reachable && alarm.kind == StoreAlarmKind::kReplicaFailed && !alarm.cleared_ms;
     }
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_false_alarm), "has_false_alarm");
+  EXPECT_FALSE(has_false_alarm);
+  EXPECT_EQ(read_status(network, 0).reachability, Reachability::kDown);
 }
 
 TEST(ExpectedFailure, ACrashAtRestShowsWithinEightMinutes) {

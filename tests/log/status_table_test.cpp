@@ -102,6 +102,17 @@ TEST_P(StatusTableTest, TheFirstStatusCorrectsTheAlarmsOfALogThatArrivedBeforeIt
   EXPECT_EQ(status.logged_start_ms[static_cast<size_t>(AlarmCode::kHighLevel)], 1000 * (now_s - 700));
 }
 
+// On a new disk. The rules of the pager take a start after the last scrape of the alarm for a missed one.
+TEST_P(StatusTableTest, KnownBugAnUnreachableSitesFastClockMakesAnOldSpillPageAgain) {
+  catalogue[kSite].totalisers = {{"CSO", true}};
+  for (const auto& [age_s, phase] : {std::pair{900, SpillPhase::kStart}, {800, SpillPhase::kStop}}) {
+    table->add_record(1000 * now_s, kSite,
+                      make_overflow_record(1000 * (now_s - age_s + GetParam()), 0, phase, 0));
+  }
+  const ClearedAlarm spill = read_status().cleared_alarms.at(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(spill.raised_ms, 1000 * (now_s - 800)), "raised_ms");
+}
+
 TEST_P(StatusTableTest, AStatusOfAnUnseenEpochHoldsOnlyUntilTheNext) {
   add_status(kSite, 0, 200, 2);
   add_status(kSite, GetParam(), 100);

@@ -820,6 +820,26 @@ TEST_P(PeerCopyTest, ASilentPeerRaisesAnAlarmAndHoldsUpNoCommit) {
   EXPECT_THAT(list_store_alarms(locations[0]), Not(Contains("historian_down")));
 }
 
+TEST_P(PeerCopyTest, ASecondSilentPeerRaisesTheAlarmAgain) {
+  const auto read_raised_ms = [&] {
+    Database database(locations[0], StoreAccess::kReadOnly);
+    std::vector<StoreAlarm> alarms = read_store_alarms(database);
+    std::erase_if(alarms,
+                  [](const StoreAlarm& alarm) { return alarm.kind != StoreAlarmKind::kHistorianDown; });
+    return alarms.at(0).raised_ms;
+  };
+  historians.resize(3);
+  start_historian(0);
+  start_historian(1);
+  run_ticks(24);
+  const int64_t first_ms = read_raised_ms();
+  run_ticks(24);
+  EXPECT_EQ(read_raised_ms(), first_ms);
+  historians[1].reset();
+  run_ticks(24);
+  EXPECT_GT(read_raised_ms(), first_ms);
+}
+
 TEST(KeyRangesTest, TheMissingRangesAreTheComplementAboveTheCursor) {
   KeySet keys;
   keys.insert(KeyRange{{1, 1}, {1, 4}});

@@ -53,7 +53,7 @@ def pager(running_pilot):
     for path in directory.iterdir():
         text = path.read_text().replace("127.0.0.1", HOST).replace("for: 1m", "for: 5s")
         text = re.sub(r"((?:scrape|evaluation|group)_interval|group_wait): \w+", r"\1: 2s", text)
-        path.write_text(text)
+        path.write_text(text.replace("40s", "4s"))
     account = [running_pilot.deployment, "prometheus"]
     subprocess.check_call([PROGRAM, "account", "add", *account, "--role", "viewer", "--no-password"])
     token = subprocess.check_output([PROGRAM, "token", "add", *account, "metrics"])

@@ -1,4 +1,4 @@
-"""The shipped rules in `promtool test rules`, on series that the test writes. A step is one minute."""
+"""The shipped rules in `promtool test rules`, on series that the test writes. A step is `step_s` long."""
 
 import json
 import re
@@ -32,14 +32,14 @@ def make_alarm(raised: str, instance: str = "a", **active_by_priority: str) -> l
 
 
 def assert_alerts(directory: Path, series: list[dict[str, str]], alert_name: str = "StormmeshAlarm",
-                  **expected_by_priority: str) -> None:
+                  step_s: int = 60, **expected_by_priority: str) -> None:
     checks = [{"expr": f'count(ALERTS{{alertname="{alert_name}",priority="{priority}"}})',
-               "eval_time": f"{step}m",
+               "eval_time": f"{step * step_s}s",
                "exp_samples": [{"labels": "{}", "value": int(value)}] if value != "-" else []}
               for priority, values in expected_by_priority.items() for step, value in enumerate(values)]
     (directory / "test.yml").write_text(json.dumps({
-        "rule_files": [str(DIRECTORY / "stormmesh-rules.yml")], "evaluation_interval": "1m",
-        "tests": [{"interval": "1m", "input_series": series, "promql_expr_test": checks}]}))
+        "rule_files": [str(DIRECTORY / "stormmesh-rules.yml")], "evaluation_interval": f"{step_s}s",
+        "tests": [{"interval": f"{step_s}s", "input_series": series, "promql_expr_test": checks}]}))
     result = subprocess.run(["promtool", "test", "rules", directory / "test.yml"], capture_output=True,
                             text=True)
     assert result.returncode == 0, result.stdout + result.stderr
@@ -47,6 +47,13 @@ def assert_alerts(directory: Path, series: list[dict[str, str]], alert_name: str
 
 def test_an_alert_outlasts_its_change_into_a_consequence(tmp_path: Path) -> None:
     assert_alerts(tmp_path, make_target("111111") + make_alarm("-1111-", medium="-11---"), medium="-1111-")
+
+
+@pytest.mark.parametrize("raised, expected", [("-1-------", "-1111----"), ("-11------", "-1111----"),
+                                              ("-111111--", "-111111--")])
+def test_a_high_alert_outlasts_the_group_wait(tmp_path: Path, raised: str, expected: str) -> None:
+    series = make_target("1" * len(raised)) + make_alarm(raised, high=raised)
+    assert_alerts(tmp_path, series, step_s=10, high=expected)
 
 
 def test_a_consequence_starts_no_alert(tmp_path: Path) -> None:
@@ -96,6 +103,26 @@ def test_a_spill_that_no_scrape_has_shown_pages_once(tmp_path: Path, raised: str
 def test_a_spill_that_another_watch_has_shown_does_not_page_again(tmp_path: Path) -> None:
     series = make_returned_spill("--------", 2, 5) + make_returned_spill("--11----", 2, 4, "b")
     assert_alerts(tmp_path, series, "StormmeshMissedAlarm", high="--------")
+
+
+def test_an_isolated_historians_old_spill_masks_no_missed_spill(tmp_path: Path) -> None:
+    series = (make_target("11111111") + make_returned_spill("1-------", 2, 5)
+              + make_target("10000000", "b") + make_returned_spill("11111111", 0, 8, "b"))
+    assert_alerts(tmp_path, series, "StormmeshMissedAlarm", high="-----11-")
+
+
+def make_misdated_spill(returned_start: str) -> list[dict[str, str]]:
+    """It pages at step 1, with the start 1. From step 5 it is returned, and its age dates it at step 4."""
+    return [*make_returned_spill("-1--------", 4, 5),
+            make_series("stormmesh_spill_start_seconds", "-1--------", site="R2"),
+            make_series("stormmesh_returned_alarm_start_seconds", "-----" + 5 * returned_start, alarm="spill",
+                        site="R2", outfall="CSO")]
+
+
+@pytest.mark.parametrize("start, expected", [("1", "----------"), ("4", "-----11---")])
+def test_a_clock_step_before_a_spill_is_scraped_as_returned_pages_only_another_spill(
+        tmp_path: Path, start: str, expected: str) -> None:
+    assert_alerts(tmp_path, make_misdated_spill(start), "StormmeshMissedAlarm", high=expected)
 
 
 @pytest.mark.parametrize("starts, expected", [("---2222222", "----------"), ("---2226666", "------11--")])

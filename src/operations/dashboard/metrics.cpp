@@ -203,6 +203,13 @@ std::string format_alarm_metrics(const LiveState& state, const City& city) {
         returned_ages_s[format_outfall_labels(name, site, outfall)] = *age_s;
         returned_starts_s[format_outfall_labels(name, site, outfall)] =
             std::max<int64_t>(0, raised_ms) / 1000;
+      } else if (alarm.is_active() && !state.silent_historians.empty() &&
+                 name == get_store_alarm_name(StoreAlarmKind::kHistorianDown)) {
+        for (const std::string& historian : state.silent_historians) {
+          const std::string labels = fmt::format(R"(alarm="{}",site="{}",outfall="")", name, historian);
+          raised[labels] = 1;
+          active[fmt::format(R"({},priority="{}")", labels, get_priority_name(alarm.priority))] = 1;
+        }
       } else if (alarm.is_active() && !predates_boot(occurrence, state)) {
         add_raised_alarm(name, site);
         if (name == std::string_view(get_alarm_name(AlarmCode::kSpill))) {

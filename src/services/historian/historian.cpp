@@ -108,8 +108,9 @@ class Historian::Implementation {
     if (has_peers()) {
       peers.begin_commit();
       archive.get_clock_vote().set_peer_leads(peers.get_clocks());
-      catch_up.set_peer_copies(peers.list_copies(replicator.has_found_lost_records()));
-      archive.get_monitor().set_peer_state(peers.has_silent_peer(), catch_up.has_stalled_copy());
+      const PeerCopies copies = peers.list_copies(replicator.has_found_lost_records());
+      catch_up.set_peer_copies(copies);
+      archive.get_monitor().set_peer_state(copies.silent_peer_bits, catch_up.has_stalled_copy());
     }
     if (stored_items_.empty() && stored_statuses_.entries.empty() && !catch_up.is_catching_up() &&
         !(needs_heartbeat && catch_up.is_heartbeat_due(now_ms))) {
@@ -604,6 +605,9 @@ bool Historian::has_full_batch() const {
 void Historian::handle_tick(int64_t now_ms) {
   Implementation& state = *implementation_;
   state.commit_announced_epochs();
+  for (const SiteIndex gateway : state.replicator.take_silent_gateways(now_ms)) {
+    state.collector.check_gateway(now_ms, gateway);
+  }
   state.collector.handle_tick(now_ms);
   state.advance_replicas(now_ms);
   state.peers.handle_tick(now_ms);

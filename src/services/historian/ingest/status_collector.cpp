@@ -271,6 +271,15 @@ void StatusCollector::poll_gateways(int64_t now_ms) {
   }
 }
 
+void StatusCollector::check_gateway(int64_t now_ms, SiteIndex gateway) {
+  // A report that is due this soon, or a series of polls that has begun, needs no help.
+  for (ReportMonitor& monitor : std::ranges::equal_range(monitors_, gateway, {}, &ReportMonitor::get_site)) {
+    if (monitor.get_poll_time_ms() > now_ms + kFastStatusPeriodMs) {
+      monitor.expedite_poll(now_ms);
+    }
+  }
+}
+
 void StatusCollector::send_poll(SiteIndex gateway, std::optional<Poll> poll) const {
   std::array<uint8_t, sizeof(PollHeader) + sizeof(Poll) + sizeof(ClockPoll)> message;
   WireWriter writer(message);

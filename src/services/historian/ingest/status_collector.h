@@ -66,6 +66,9 @@ class StatusCollector {
   void handle_peer_round(const PeerRound& round);
   // Asks every gateway for a report at once.
   void poll_gateways(int64_t now_ms);
+  // Polls `gateway` from the next tick on, until it answers or counts as down. At rest, its next report may
+  // be due only after `replica_failed` has been raised for it.
+  void check_gateway(int64_t now_ms, SiteIndex gateway);
   // Replaces `batch` with what has been received since the last call.
   void take_batch(StatusBatch& batch);
 

@@ -25,6 +25,11 @@ void StoreMonitor::update_alarms(int64_t now_ms, const RecordStore& store) {
   }
   next_update_ms_ = now_ms + kUpdatePeriodMs;
   std::set<AlarmId> due_alarms = list_due_alarms(store);
+  // A further failure is a new occurrence, which no earlier acknowledgement covers.
+  if (std::exchange(has_new_silent_peer_, false) &&
+      active_alarms_.erase({StoreAlarmKind::kHistorianDown, kNoSite}) > 0) {
+    clear_store_alarm(database_, StoreAlarmKind::kHistorianDown, kNoSite, now_ms);
+  }
   for (const auto& [kind, site] : active_alarms_) {
     if (!due_alarms.contains({kind, site})) {
       clear_store_alarm(database_, kind, site, now_ms);

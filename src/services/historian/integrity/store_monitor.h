@@ -23,8 +23,9 @@ class StoreMonitor {
 
   const KeySet& get_damaged_keys(SiteIndex site) const { return damaged_keys_[site]; }
   void set_replica_state(ReplicaState state) { replica_state_ = std::move(state); }
-  void set_peer_state(bool has_silent_peer, bool has_stalled_refill) {
-    has_silent_peer_ = has_silent_peer;
+  void set_peer_state(uint8_t silent_peer_bits, bool has_stalled_refill) {
+    has_silent_peer_ = silent_peer_bits != 0;
+    has_new_silent_peer_ |= (silent_peer_bits & ~std::exchange(silent_peer_bits_, silent_peer_bits)) != 0;
     // The alarm must be stored by the transaction that ends the phase `catching_up`.
     if (std::exchange(has_stalled_refill_, has_stalled_refill) != has_stalled_refill) {
       next_update_ms_ = INT64_MIN;
@@ -44,6 +45,8 @@ class StoreMonitor {
   size_t site_count_;
   bool has_unmerged_store_;
   bool has_stalled_refill_ = false;
+  bool has_new_silent_peer_ = false;  // Since the last update.
+  uint8_t silent_peer_bits_ = 0;
   std::optional<bool> has_silent_peer_;  // Empty without peers.
   std::vector<KeySet> damaged_keys_;     // By site.
   std::set<AlarmId> active_alarms_;

@@ -80,6 +80,17 @@ bool Replicator::Replica::has_failed(int64_t now_ms, int64_t timeout_ms) const {
   return blocks.get_silence_ms(now_ms) >= timeout_ms || restart_count >= kMaxRestartCount;
 }
 
+std::vector<SiteIndex> Replicator::take_silent_gateways(int64_t now_ms) {
+  std::vector<SiteIndex> gateways;
+  for (Replica& replica : replicas_) {
+    const bool is_silent = replica.blocks.get_silence_ms(now_ms) >= kReadTimeoutMs;
+    if (!std::exchange(replica.was_silent, is_silent) && is_silent) {
+      gateways.push_back(replica.blocks.get_gateway());
+    }
+  }
+  return gateways;
+}
+
 Replicator::Replica* Replicator::find_replica(SiteIndex gateway) {
   const auto get_gateway = [](const Replica& replica) { return replica.blocks.get_gateway(); };
   const auto matches = std::ranges::equal_range(replicas_, gateway, {}, get_gateway);

@@ -37,6 +37,9 @@ class Replicator {
   uint64_t get_replicated_commit(SiteIndex site) const;
   void handle_reply(int64_t now_ms, SiteIndex gateway, std::span<const uint8_t> reply);
 
+  // The gateways whose replica has stopped answering since the last call.
+  std::vector<SiteIndex> take_silent_gateways(int64_t now_ms);
+
   // Whether advance has anything to do.
   bool has_work(int64_t now_ms) const;
   // Whether the read of a replica waits for the next commit.
@@ -74,6 +77,7 @@ class Replicator {
     uint32_t link_epoch = 0;
     bool is_first_session = true;
     bool is_available = true;
+    bool was_silent = false;     // At the last take_silent_gateways.
     bool has_been_read = false;  // Since the boot.
     bool was_empty = true;       // When it was read.
     uint32_t restart_count = 0;  // Of its session, since it was last in step with the store.
