@@ -5,7 +5,6 @@ Each was reproduced by the expected failure in its row. In most, two histories l
 | bug | test | the other history, or the obstacle |
 | --- | --- | --- |
 | A replaced PLC frees a locked-out actuator (OR1). | `ANewPlcRunsALockedOutPumpUntilItsControllerIsBack` | The new program runs before any controller can write. A program that starts latched would stop every pump at each change of a program. |
-| A copy of an override acts after two later refusals (OR5). | `ACopyOfAnOverrideActsAfterTwoRefusals` | A longer list only moves the limit. Refusing all that were given before the last withdrawal would refuse a valid override, since a peer dates a withdrawal by another clock. Neither was built. |
 | An old disk and a new PLC latch a released lockout again (OR6). | `old_disk_and_new_plc_restore_lockout` | A current disk and a new PLC, with a crew at the asset. To wait for the historian leaves that crew unprotected for minutes. |
 | No lockout is taken while PostgreSQL's only synchronous standby is down (OR9). | `ALockoutWaitsForADeadStandby` | One thread and one connection commit both orders and records, and P2 forbids acknowledging a record without the standby. Local commits with acknowledgements that wait for the standby's position would fix it, as a new commit path. Not built. |
 | A pending order is lost with the store and every gateway's disk (OR10). | `APendingLockoutIsLostWithTheStoreAndEveryGatewaysDisk` | It was never given. |

@@ -41,17 +41,6 @@ TEST_F(KnownPlcOrderBugs, AVersion1ReleaseClearsALatchThatWasSetUnderItsLockout)
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(plc->pumps[0].is_locked_out), "is_locked_out");
 }
 
-TEST_F(KnownPlcOrderBugs, ACopyOfAnOverrideActsAfterTwoRefusals) {
-  start_site();
-  run_for(300s);
-  execute_order(make_override(1, 0));
-  execute_order(make_override(2, 0));
-  ASSERT_EQ(list_order_events().size(), 2);
-  send_order(make_override(1, 900'000), 150s);
-  run_for(60s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(read_held_orders().contains(1)), "contains");
-}
-
 TEST_F(KnownPlcOrderBugs, AFirstOverrideIsRefusedByANewDiskAtAnUnusedPlc) {
   plc->pumps[0].ignores_commands = true;
   start_site();

@@ -141,6 +141,36 @@ TEST_F(OrderOutcomeTest, ADelayedCopyOfAWithdrawnOverrideIsRefusedAlsoAfterABoot
   EXPECT_EQ(list_order_events(), (Events{{1, kRefusedWithdrawn}, {1, kRefusedWithdrawn}}));
 }
 
+TEST_F(OrderOutcomeTest, ADelayedCopyIsRefusedAfterLaterRefusalsAlsoAfterABoot) {
+  for (uint32_t id = 1; id <= 4; ++id) {
+    execute_order(make_override(id, 0s));
+  }
+  execute_order(make_override(2));
+  EXPECT_FALSE(read_held_orders().contains(2));
+  reboot_controller();
+  for (const uint32_t id : {1, 4, 3}) {
+    execute_order(make_override(id));
+    EXPECT_FALSE(read_held_orders().contains(id));
+    EXPECT_EQ(list_order_events().back(), (OrderEvent{id, kRefusedWithdrawn}));
+  }
+  execute_order(make_override(5));
+  EXPECT_TRUE(read_held_orders().contains(5));
+}
+
+TEST_F(OrderOutcomeTest, ABacklogOfWithdrawalsIsRefusedAtOnceAndReplaysOnceAMinute) {
+  const auto send_withdrawals = [&](uint32_t first_id, uint32_t count) {
+    const size_t event_count = list_order_events().size();
+    for (uint32_t id = first_id; id < first_id + count; ++id) {
+      send_order(make_override(id, 0s));
+      run_for(10s);
+    }
+    return list_order_events().size() - event_count;
+  };
+  EXPECT_EQ(send_withdrawals(1, 30), 30);
+  send_withdrawals(100, 60);
+  EXPECT_EQ(send_withdrawals(200, 60), 10);
+}
+
 TEST_F(OrderOutcomeTest, ARepeatOfAnAppliedOverrideIsNotRefused) {
   Order order = make_override(1);
   send_order(order);

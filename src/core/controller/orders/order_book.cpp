@@ -15,6 +15,8 @@ namespace {
 
 // Bounds the records that replays of old orders can cause.
 constexpr int64_t kMinRefusalIntervalMs = 60'000;
+// This many may exceed that rate, for the overrides that were withdrawn during an outage of the site.
+constexpr int64_t kRefusalBurstCount = 32;
 // No PLC is replaced or reprogrammed in less.
 constexpr int64_t kMinReplacementMs = 15'000;
 
@@ -78,6 +80,7 @@ bool OrderBook::replay_reports(const EventLog& log) {
   }
   for (Actuator& actuator : actuators_) {
     actuator.reporter = {};
+    actuator.refusal_count = 0;
     actuator.reporter.schedule_first_report();
   }
   const auto replay_missing_records = [&] {
@@ -101,10 +104,13 @@ bool OrderBook::replay_reports(const EventLog& log) {
         replay_missing_records();
       } else if (record->asset < actuators_.size()) {
         Actuator& actuator = actuators_[record->asset];
+        const uint32_t version = actuator.reporter.get_version();
         actuator.reporter.replay_record(*record);
+        actuator.refusal_count = actuator.reporter.get_version() == version ? actuator.refusal_count : 0;
         if (record->kind == RecordKind::kOrderOutcome && is_refusal(OrderOutcome{record->detail})) {
           actuator.refused_id = get_low_half(record->amount);
           actuator.refusal = OrderOutcome{record->detail};
+          actuator.count_refusal(record->key);
         }
       }
     }
@@ -241,7 +247,9 @@ bool OrderBook::log_orders(const Sample& sample, EventLog& log) {
   bool has_logged = log_copies(sample.time_ms, log);
   for (size_t index = 0; index < sample.actuators.size(); ++index) {
     Actuator& actuator = actuators_[index];
+    const uint32_t version = actuator.reporter.get_version();
     has_logged |= actuator.reporter.log_changes(sample, index, actuator.stage == Stage::kRestoring, log);
+    actuator.refusal_count = actuator.reporter.get_version() == version ? actuator.refusal_count : 0;
     has_logged |= advance_order(actuator, sample, log);
   }
   if (has_logged && unrecalled_mask_ == 0) {
@@ -279,6 +287,11 @@ bool OrderBook::advance_order(Actuator& actuator, const Sample& sample, EventLog
   if (actuator.stage == Stage::kNone || actuator.stage == Stage::kRestoring) {
     return false;
   }
+  if (const Order& order = actuator.received.order;
+      actuator.stage == Stage::kAccepted && order.action == OrderAction::kOverride &&
+      order.base_version == actuator.reporter.get_version() && !find_refusal(actuator, sample)) {
+    recall_refusal(actuator, log);
+  }
   if (const std::optional<OrderOutcome> refusal = find_refusal(actuator, sample)) {
     actuator.stage = Stage::kNone;
     return log_refusal(actuator, *refusal, sample.time_ms, log);
@@ -298,6 +311,33 @@ bool OrderBook::advance_order(Actuator& actuator, const Sample& sample, EventLog
   actuator.stage = Stage::kLogged;
   actuator.reporter.expect_order(actuator.received.order.id);
   return true;
+}
+
+// Makes a logged refusal of the received override the last one. The version outdates the copies of every
+// override that was refused before `first_refusal_key`.
+void OrderBook::recall_refusal(Actuator& actuator, const EventLog& log) {
+  if (actuator.refusal_count == 0) {
+    return;
+  }
+  const Order& order = actuator.received.order;
+  const RecordKey first_key = actuator.first_refusal_key;
+  LogCursor cursor = log.find_cursor_after({first_key.epoch, first_key.sequence - 1});
+  SectorBuffer buffer;
+  for (unsigned count = 0; count < actuator.refusal_count || actuator.refusal_count == UINT8_MAX;) {
+    const std::optional<Record> record = log.read_next(cursor, &buffer);
+    if (!record) {
+      return;
+    }
+    if (record->kind == RecordKind::kOrderOutcome && record->asset == order.actuator_index &&
+        is_refusal(OrderOutcome{record->detail})) {
+      ++count;
+      if (get_low_half(record->amount) == order.id) {
+        actuator.refused_id = order.id;
+        actuator.refusal = OrderOutcome{record->detail};
+        return;
+      }
+    }
+  }
 }
 
 // Also OrderOutcome::kEndedUnknown, for an override that lost its turn after its setting was applied.
@@ -343,9 +383,14 @@ bool OrderBook::log_refusal(Actuator& actuator, OrderOutcome refusal, int64_t ti
   if (time_ms < actuator.refusal_logged_ms + kMinRefusalIntervalMs) {
     return false;
   }
-  actuator.refusal_logged_ms = time_ms;
-  return log.append(make_order_outcome_record(time_ms, order.actuator_index, {order.id, refusal}))
-      .has_value();
+  actuator.refusal_logged_ms = std::max(actuator.refusal_logged_ms + kMinRefusalIntervalMs,
+                                        time_ms - kRefusalBurstCount * kMinRefusalIntervalMs);
+  const std::optional<RecordKey> key =
+      log.append(make_order_outcome_record(time_ms, order.actuator_index, {order.id, refusal}));
+  if (key && is_refusal(refusal)) {
+    actuator.count_refusal(*key);
+  }
+  return key.has_value();
 }
 
 // The planted bug: after a reboot, an override on the disk outranks the I/O module's registers.

@@ -55,13 +55,20 @@ class OrderBook {
   struct Actuator {
     OrderReporter reporter;
     ReceivedOrder received;
-    int64_t refusal_logged_ms = kNeverMs;
-    uint32_t refused_id = 0;  // The last refusal, which a copy that seems younger must get too.
+    int64_t refusal_logged_ms = kNeverMs;  // As if the last burst had been spread over the time before it.
+    RecordKey first_refusal_key;           // Of those in `refusal_count`.
+    uint32_t refused_id = 0;               // The last refusal, which a copy that seems younger must get too.
     OrderOutcome refusal = OrderOutcome::kRefusedOutdated;
+    uint8_t refusal_count = 0;  // Logged since the order version last changed. It saturates.
     Stage stage = Stage::kNone;
     // A sample has shown the setting of an override, which precedes its command. That is then due even after
     // the expiry.
     bool has_acted = false;
+
+    void count_refusal(RecordKey key) {
+      first_refusal_key = refusal_count == 0 ? key : first_refusal_key;
+      refusal_count += refusal_count < UINT8_MAX ? 1 : 0;
+    }
   };
 
   void recall_lockouts(const Sample& sample);
@@ -69,6 +76,7 @@ class OrderBook {
   bool log_copies(int64_t time_ms, EventLog& log);
   bool advance_order(Actuator& actuator, const Sample& sample, EventLog& log) const;
   std::optional<OrderOutcome> find_refusal(const Actuator& actuator, const Sample& sample) const;
+  static void recall_refusal(Actuator& actuator, const EventLog& log);
   static bool log_refusal(Actuator& actuator, OrderOutcome refusal, int64_t time_ms, EventLog& log);
   void plant_stored_overrides(const Sample& sample, const EventLog& log);
 
