@@ -1,8 +1,6 @@
 // P1: a pump's limits hold for each start and stop, whatever its feedback does and whoever gets the pump
 // next.
 
-#include <gtest/gtest-spi.h>
-
 #include "plc/station_fixture.h"
 
 namespace stormmesh::test {
@@ -64,7 +62,7 @@ TEST_F(PumpLimitsTest, HoldAcrossRestartsWhileTheFeedbackIsDead) {
   }
 }
 
-TEST_F(PumpLimitsTest, KnownBugALongRestartForgetsTheStartsOfADeadFeedback) {
+TEST_F(PumpLimitsTest, ALongRestartRecallsTheStartsOfADeadFeedback) {
   get_pump().feedback_delay = 24h;
   get_pump().position_reading = 0;
   store_override(0, 0);
@@ -76,7 +74,27 @@ TEST_F(PumpLimitsTest, KnownBugALongRestartForgetsTheStartsOfADeadFeedback) {
     boot_controller();
     switch_pump(true);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(Duration(plc->now_ms - first_start_ms), 59min), "59min");
+  EXPECT_GE(Duration(plc->now_ms - first_start_ms), 59min);
+}
+
+TEST_F(PumpLimitsTest, RecalledStartsDoNotKeepAPumpFromItsOwnStart) {
+  get_pump().feedback_delay = 24h;
+  get_pump().position_reading = 0;
+  store_override(0, 0);
+  start_pump_under_override();
+  for (int count = 1; count < get_limits().max_starts_per_hour; ++count) {
+    switch_pump(false);
+    switch_pump(true);
+  }
+  switch_pump(false);
+  plc->advance_time(70s);
+  store_override(0, 1);
+  boot_controller();
+  run_for(120s);
+  EXPECT_FALSE(get_pump().is_running);
+  plc->level_m = 1.6F;
+  run_for(120s);
+  EXPECT_TRUE(get_pump().is_running);
 }
 
 TEST_F(PumpLimitsTest, ABootRecallsNoStartThatIsOverAnHourOld) {

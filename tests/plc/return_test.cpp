@@ -130,7 +130,7 @@ TEST_F(ReturnTest, AnOverrideToRunInTheRestDoesNotKeepAPumpWithoutStartsFromItsO
   EXPECT_TRUE(run_until(10s, [&] { return plc->pumps[0].is_running; }));
 }
 
-TEST_F(ReturnTest, KnownBugAnOverrideToRunHoldsAPumpOffAfterItsLastStart) {
+TEST_F(ReturnTest, AnOverrideToRunReturnsAPumpAfterItsLastStart) {
   create_station();
   config.mode = SiteMode::kLocal;
   plc->pumps[0].counted_starts_ms.assign(5, plc->now_ms);
@@ -139,11 +139,23 @@ TEST_F(ReturnTest, KnownBugAnOverrideToRunHoldsAPumpOffAfterItsLastStart) {
   run_for(120s);
   ASSERT_FALSE(plc->pumps[0].is_running);
   plc->level_m = 1.6F;
+  EXPECT_TRUE(run_until(10s, [&] { return plc->pumps[0].is_running; }));
+  run_for(60s);
+  plc->level_m = 0.4F;
   run_for(120s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(plc->pumps[0].is_running), "is_running");
+  EXPECT_TRUE(plc->pumps[0].is_driven && plc->pumps[0].is_running);
+
+  plc->level_m = kDryLevelM;
+  ASSERT_TRUE(run_until(30s, [&] { return !plc->pumps[0].is_running; }));
+  const int64_t stop_ms = plc->pumps[0].run_state_ms;
+  plc->level_m = 1.6F;
+  EXPECT_TRUE(run_until(120s, [&] { return plc->pumps[0].is_running; }));
+  EXPECT_GE(Duration(plc->pumps[0].run_state_ms - stop_ms), actuators[0].limits.min_rest);
+  run_for(60s);
+  EXPECT_THAT(list_alarm_changes(AlarmCode::kHardwareTrip), IsEmpty());
 }
 
-TEST_F(ReturnTest, KnownBugATakeoverStopsAPumpThatHasLoweredTheLevelBeforeItsFeedbackRises) {
+TEST_F(ReturnTest, ATakeoverDoesNotStopAPumpThatHasLoweredTheLevelBeforeItsFeedbackRises) {
   create_station();
   config.mode = SiteMode::kLocal;
   plc->pumps[0].counts_by_feedback = true;
@@ -156,7 +168,56 @@ TEST_F(ReturnTest, KnownBugATakeoverStopsAPumpThatHasLoweredTheLevelBeforeItsFee
   plc->level_m = 1.45F;
   store_override(0, 0);
   run_for(30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(plc->pumps[0].is_running), "is_running");
+  EXPECT_TRUE(plc->pumps[0].is_running);
+}
+
+class LateFeedbackTest : public ReturnTest {
+ protected:
+  // Fills the well until the hardware starts the pump, whose feedback is 14 s late. Then overrides it to
+  // stop, and returns the length of its run.
+  Duration measure_run(float initial_level_m, float rise_rate_mps, float fall_rate_mps) {
+    medium.erase();
+    create_station();
+    config.mode = SiteMode::kLocal;
+    TestPlc::Pump& pump = plc->pumps[0];
+    pump.counts_by_feedback = true;
+    pump.feedback_delay = 14s;
+    plc->level_m = initial_level_m;
+    boot_controller();
+    run_for(120s);
+    EXPECT_TRUE(run_until(1h, [&] {
+      plc->level_m += pump.is_running ? 0 : rise_rate_mps / 10;
+      return pump.is_running;
+    }));
+    const int64_t start_ms = pump.run_state_ms;
+    plc->fall_rate_mps = fall_rate_mps;
+    store_override(0, 0);
+    EXPECT_TRUE(run_until(300s, [&] { return !pump.is_running; }));
+    return Duration(pump.run_state_ms - start_ms);
+  }
+};
+
+TEST_F(LateFeedbackTest, ATakeoverKeepsTheMinimumRunOfAPumpThatStartsAtAnyTimeBetweenDecisions) {
+  for (int second = 0; second < 10; ++second) {
+    const Duration run_time = measure_run(1.2F + 0.005F * static_cast<float>(second), 0.005F, 0.007F);
+    EXPECT_GE(run_time, actuators[0].limits.min_run) << second;
+  }
+}
+
+// Such readings are also those of a pump at rest, which an override must be able to keep off.
+TEST_F(LateFeedbackTest, KnownBugATakeoverStopsAPumpWhoseStartIsWithinTheNoiseOfTheLevel) {
+  const Duration run_time = measure_run(1.45F, 0.0002F, 0.001F);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(run_time, actuators[0].limits.min_run), "min_run");
+}
+
+TEST_F(ReturnTest, AnOverrideTakesOverAPumpAtASteadyLevelJustUnderItsStartDepth) {
+  create_station();
+  config.mode = SiteMode::kLocal;
+  plc->level_m = 1.49F;
+  boot_controller();
+  run_for(120s);
+  store_override(0, 0);
+  EXPECT_TRUE(run_until(15s, [&] { return plc->pumps[0].is_driven; }));
 }
 
 TEST_F(ReturnTest, ATripUnderAnOverrideRaisesTheAlarm) {

@@ -46,13 +46,16 @@ bool has_unreported_trip(const EventLog& log, const ActuatorReading& reading) {
 }
 
 // Gives `guard` the commanded starts of the last hour that the PLC's count lacks. A false count would keep
-// the pump off, so it gives none if the hardware has had the pump since, or if the log's dates are in doubt.
+// the pump off, so it gives none if the log's dates are in doubt. An undriven pump's PLC may have restarted
+// with the site's clock, so it must still date the last command as the log does.
 void recall_starts(const EventLog& log, uint8_t index, const Sample& sample, Guard& guard) {
-  if (!sample.actuators[index].is_driven || measure_clock_step_ms(log, sample.actuators[index]) != 0) {
+  const ActuatorReading& reading = sample.actuators[index];
+  if (reading.is_driven ? measure_clock_step_ms(log, reading) != 0 : reading.last_change_ms == kNeverMs) {
     return;
   }
   struct History {
     int64_t last_start_ms = kNeverMs;
+    int64_t last_command_ms = kNeverMs;
     int start_count = 0;
     bool is_stopped = false;  // By a command.
   };
@@ -73,12 +76,15 @@ void recall_starts(const EventLog& log, uint8_t index, const Sample& sample, Gua
         ++history.start_count;
         history.last_start_ms = record->time_ms + kActionPeriod.count();
       }
+      history.last_command_ms = record->time_ms;
       history.is_stopped = !is_return && record->value == 0;
     } else if (record->kind == RecordKind::kOutcome) {
       history = before_command = Outcome{record->detail} == Outcome::kApplied ? history : before_command;
     }
   }
-  if (const int count = history.start_count - sample.actuators[index].starts_in_last_hour; count > 0) {
+  const bool is_dated = reading.is_driven || std::abs(reading.last_change_ms - history.last_command_ms) <=
+                                                 2 * kActionPeriod.count();
+  if (const int count = history.start_count - reading.starts_in_last_hour; count > 0 && is_dated) {
     guard.recall_uncounted_starts(index, std::min(count, int{UINT8_MAX}), history.last_start_ms);
   }
 }
@@ -413,7 +419,14 @@ Request CommandIssuer::make_request(uint8_t index, const Proposal& proposal,
       due_order->order.action == OrderAction::kOverride) {
     due_order = nullptr;
   }
+  const bool is_for_hardware = request.is_for_hardware;
   apply_orders(basis.sample, reading, due_order, request);
+  // An override to run must not hold off a pump that the hardware would start without it.
+  if (is_for_hardware && request.reason == Reason::kOverride && request.setting > 0 &&
+      guard_.lacks_start(index, basis.sample) && guard_.can_return(index, basis.sample)) {
+    request.is_for_hardware = true;
+    request.cause = MoveCause::kEquipmentProtection;
+  }
   if (is_ending_control_) {
     return {.order_update = request.order_update, .is_for_hardware = true, .ends_control = true};
   }

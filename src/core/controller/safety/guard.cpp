@@ -63,9 +63,7 @@ std::optional<Command> Guard::validate_request(uint8_t actuator_index, const Req
     state.is_taken_by_override |= !reading.is_driven;
   }
   if (is_sample_plausible && sample.time_ms != sample_time_ms_) {
-    rise_m_ = sample_time_ms_ == kNeverMs ? 0 : std::max(0.0F, sample.depth_m - depth_m_);
-    sample_time_ms_ = sample.time_ms;
-    depth_m_ = sample.depth_m;
+    record_depth(sample);
   }
   if (sample_age >= kActionPeriod || sample.time_ms - reading.last_change_ms < kActionPeriod.count()) {
     return std::nullopt;
@@ -109,6 +107,29 @@ std::optional<Command> Guard::validate_request(uint8_t actuator_index, const Req
     state = {.is_taken_by_override = state.is_taken_by_override};
   }
   return order_command;
+}
+
+// A pump that the hardware starts can lower the level below its start depth before the next decision. That is
+// possible if the level moves by more than noise, and is within one such step of the start depth.
+void Guard::record_depth(const Sample& sample) {
+  const float previous_m = sample_time_ms_ == kNeverMs ? sample.depth_m : depth_m_;
+  const float step_m = std::max(rise_m_, std::fabs(sample.depth_m - previous_m));
+  const float max_peak_m = std::max(previous_m, sample.depth_m) + step_m + 4 * config_.sensor_noise_m;
+  for (size_t index = 0; index < sample.actuators.size(); ++index) {
+    const ActuatorReading& reading = sample.actuators[index];
+    const float start_depth_m = config_.actuators[index].start_depth_m;
+    const bool may_have_peaked =
+        step_m > 2 * config_.sensor_noise_m && sample.depth_m < start_depth_m && max_peak_m >= start_depth_m;
+    ActuatorState& state = actuators_[index];
+    state.peak_delay_count =
+        may_have_peaked ? kFeedbackDecisionCount - 1 : std::max(state.peak_delay_count - 1, 0);
+    if (reading.is_driven || is_pump_running(reading)) {
+      state.peak_delay_count = 0;
+    }
+  }
+  rise_m_ = std::max(0.0F, sample.depth_m - previous_m);
+  sample_time_ms_ = sample.time_ms;
+  depth_m_ = sample.depth_m;
 }
 
 // To free a pump that is not driven is to hand it to the hardware, which knows no minimum rest.
@@ -297,18 +318,25 @@ std::optional<Guard::Decision> Guard::protect_pump(uint8_t actuator_index, Decis
   const bool can_switch = has_water && can_switch_pump(actuator_index, sample);
   // The hardware may have started it. The law's start waits too, or the hardware could add a second pump.
   const bool is_urgent_start = decision.setting > 0 && can_switch && decision.reason >= Reason::kSafety;
-  if (const int count = actuators_[actuator_index].due_start_count;
-      count > 0 && count < kFeedbackDecisionCount && !is_urgent_start) {
+  const ActuatorState& state = actuators_[actuator_index];
+  const bool may_have_started = state.peak_delay_count > 0 ||
+                                (state.due_start_count > 0 && state.due_start_count < kFeedbackDecisionCount);
+  if (may_have_started && !is_urgent_start) {
+    return std::nullopt;
+  }
+  // To take over a pump without a start would only prevent the start that its floats can still give. The law
+  // knows that by the PLC's count, but not by the recalled one.
+  const bool is_start_needed = decision.reason == Reason::kOverride
+                                   ? decision.setting > 0
+                                   : reading.starts_in_last_hour < limits.max_starts_per_hour;
+  if (!reading.is_driven && is_start_needed && lacks_start(actuator_index, sample)) {
     return std::nullopt;
   }
   if ((decision.setting > 0) == is_running || can_switch) {
     return decision;
   }
-  // A pump that its own floats still switch is taken over as it stands, unless the level is high. For an
-  // override to run, that would only prevent the start that its floats can still give.
-  const bool lacks_start = decision.reason == Reason::kOverride && !is_running &&
-                           reading.starts_in_last_hour >= limits.max_starts_per_hour;
-  if (!reading.is_driven && !lacks_start && sample.depth_m <= config_.get_flood_reading_m()) {
+  // A pump that its own floats still switch is taken over as it stands, unless the level is high.
+  if (!reading.is_driven && sample.depth_m <= config_.get_flood_reading_m()) {
     return Decision{is_running ? reading.target : 0, Reason::kSafety, MoveCause::kEquipmentProtection};
   }
   return std::nullopt;
@@ -341,14 +369,18 @@ bool Guard::is_blocked_by_start_limit(uint8_t actuator_index, const Sample& samp
 
 // Whether the minimum run allows a stop, or the minimum rest and the start limit allow a start.
 bool Guard::can_switch_pump(uint8_t actuator_index, const Sample& sample) const {
+  return has_min_time_elapsed(actuator_index, sample) && !lacks_start(actuator_index, sample);
+}
+
+bool Guard::lacks_start(uint8_t actuator_index, const Sample& sample) const {
+  const ActuatorLimits& limits = config_.actuators[actuator_index].limits;
   const ActuatorReading& reading = sample.actuators[actuator_index];
   const bool has_uncounted_starts =
       Duration(sample.time_ms - last_uncounted_start_ms_) <= std::chrono::hours(1);
   const int start_count =
       reading.starts_in_last_hour + (has_uncounted_starts ? uncounted_start_counts_[actuator_index] : 0);
-  return has_min_time_elapsed(actuator_index, sample) &&
-         (is_pump_running(reading) ||
-          start_count < config_.actuators[actuator_index].limits.max_starts_per_hour);
+  return limits.kind == ActuatorKind::kPump && !is_pump_running(reading) &&
+         start_count >= limits.max_starts_per_hour;
 }
 
 bool Guard::has_min_time_elapsed(uint8_t actuator_index, const Sample& sample) const {

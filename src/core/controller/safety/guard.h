@@ -49,6 +49,9 @@ class Guard {
   // Whether the limits allow the hardware to have the actuator at the time of `sample`.
   bool can_return(uint8_t actuator_index, const Sample& sample, bool ends_control = false) const;
 
+  // Whether the actuator is a stopped pump that has used all of its starts.
+  bool lacks_start(uint8_t actuator_index, const Sample& sample) const;
+
   // Whether a pump runs at or below its dry-run depth, or the actuator holds back above the flood level.
   bool is_outside_limits(uint8_t actuator_index, const Sample& sample) const;
 
@@ -90,9 +93,12 @@ class Guard {
     bool is_taken_by_override : 1 = false;  // From the hardware, and the law has not had it since.
     // Consecutive decisions at which the hardware should have started the pump, and its feedback read 0.
     uint8_t due_start_count : 2 = 0;
+    // Decisions until the feedback would show a start at a peak of the level between two decisions.
+    uint8_t peak_delay_count : 2 = 0;
     bool is_confirmed = false;
   };
 
+  void record_depth(const Sample& sample);
   std::optional<Command> validate_setting(Command command, const Request& request, const Sample& sample,
                                           Duration sample_age);
   std::optional<Decision> apply_limits(uint8_t actuator_index, const Request& request, const Sample& sample);
