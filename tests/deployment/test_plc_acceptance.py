@@ -14,7 +14,7 @@ import pytest
 
 from conftest import PROGRAM, ROOT, TIMEOUT_S, Pilot, replace_text, run_program, wait_until
 from plc_program import TEST_STAMP_OFFSET
-from plcs import CONTROL_BLOCK, READ_HOLDING
+from plcs import CONTROL_BLOCK, READ_HOLDING, READ_INPUT
 
 SPEED = 100
 STEP_MS = 1000
@@ -232,18 +232,48 @@ def test_an_interrupted_test_leaves_no_lockout_and_no_pass(pilot):
     assert not any(plc.actuators[0].lockout_ids) and plc.program.test_stamp != stamp
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="journal/second-plc-test-skips-an-epoch.md")
-def test_two_passes_in_a_row_skip_no_epoch(pilot: Pilot) -> None:
+def test_a_pass_after_a_failed_test_keeps_the_retained_version(pilot: Pilot) -> None:
     plc = create_plc(is_pump=False)
     install_plc(pilot, plc, "mesh")
-    for _ in range(2):
+    path = pilot.get_config_path("R2")
+    old_text = path.read_text()
+    replace_text(path, "^version = 1$", "version = 2")
+    assert run_test_plc(pilot)[0] == 0
+    stamp, plc.is_stepped, plc.scan_ms = plc.program.test_stamp, False, 0
+    path.write_text(old_text)
+    assert run_test_plc(pilot, "switch the PLC off")[0] == 1
+    plc.actuators[0].is_latch_switch_on = False
+    plc.is_stepped, plc.scan_ms = False, 0
+    assert run_test_plc(pilot)[0] == 0
+    assert plc.program.test_stamp == stamp
+    plc.is_stepped, plc.scan_ms = False, 0
+    pilot.start_program("R2")
+    pilot.wait_for_log("R2", "version 1 is withdrawn")
+
+
+def test_passes_in_a_row_skip_no_epoch(pilot: Pilot) -> None:
+    plc = create_plc(is_pump=False)
+    install_plc(pilot, plc, "mesh")
+    for _ in range(3):
         assert run_test_plc(pilot)[0] == 0
         plc.is_stepped, plc.scan_ms = False, 0
+    pilot.start_program("historian")
     pilot.start_program("R2")
-    [epoch] = wait_until(lambda: re.findall(r"booted into epoch (\d+)", pilot.read_log("R2")))
-    if epoch != "1":
-        pytest.fail(f"the first boot has epoch {epoch}; expected 1")
+    wait_until(lambda: pilot.list_sites_with("command") and plc.actuators[0].is_driven)
+    wait_until(lambda: pilot.query("SELECT 1 FROM records WHERE kind = 'boot' AND epoch = 3"))
+    assert re.findall(r"booted into epoch (\d+)", pilot.read_log("R2"))[:3] == ["1", "2", "3"]
+    assert not pilot.query("SELECT * FROM records WHERE kind = 'gap' OR reason = 'records_lost'")
+
+
+def test_a_site_that_boots_beside_a_stopped_plc_takes_no_sample(pilot: Pilot) -> None:
+    pilot.commission()
+    plc = pilot.start_plc("R2")
+    plc.frozen_clock_ms = plc.read_clock_ms()
+    read_registers, tables = plc.getValues, set()
+    plc.getValues = lambda table, *arguments: tables.add(table) or read_registers(table, *arguments)
+    pilot.start_program("R2")
+    pilot.wait_for_log("R2", "stands still")
+    assert tables and READ_INPUT not in tables
 
 
 @pytest.mark.parametrize("is_pump, old_text, new_text, expected_failure",

@@ -269,6 +269,107 @@ TEST_F(PlcIoTest, AReplacedPlcNeverLetsAnEpochRepeat) {
   EXPECT_EQ(boot_controller().epoch, 2);
 }
 
+TEST_F(PlcIoTest, P2EachEpochThatATestHasUsedGetsABoot) {
+  create_station();
+  plc->pumps[0].status.last_key = {3, 0};
+  for (uint32_t epoch = 1; epoch <= 3; ++epoch) {
+    EXPECT_EQ(boot_controller().epoch, epoch);
+    EXPECT_EQ(run_until(60s, [&] { return needs_reboot(); }), epoch < 3);
+    EXPECT_EQ(list_records(RecordKind::kBoot).size(), epoch);
+  }
+  store_override(0, 1);
+  EXPECT_TRUE(run_until(30s, [&] { return plc->pumps[0].is_running; }));
+  EXPECT_THAT(list_alarm_changes(AlarmCode::kHardwareTrip), testing::IsEmpty());
+
+  plc->pumps[0].status.last_key = {1000, 0};
+  EXPECT_EQ(boot_controller().epoch, 1000);
+}
+
+// The driver without a site loop.
+class PlcSampleTest : public testing::Test {
+ protected:
+  void create_driver() {
+    io.emplace(ModbusClient(plc, plc, ModbusFraming::kTcp, 1), plc.map.get_layout(), plc, arena.reset());
+  }
+
+  const Sample& read_sample_after(Duration delay) {
+    plc.advance_time(delay);
+    return io->poll_sample(plc.now_ms).sample;
+  }
+
+  TestPlc plc{1, 1};
+  HeapArena arena{16'384};
+  std::optional<PlcIo> io;
+};
+
+TEST_F(PlcSampleTest, P3APowerCutIsAStopWhateverThePlcsClockReads) {
+  constexpr Duration kUptime = std::chrono::days(30);
+  for (const Duration clock_time : {Duration(0), kUptime + 600s}) {
+    plc.restart_program(kUptime);
+    create_driver();
+    ASSERT_TRUE(read_sample_after(0s).has_readings);
+    plc.advance_time(600s);
+    plc.restart_program(clock_time);
+    const bool may_follow_stop = read_sample_after(0s).may_follow_stop;
+    EXPECT_TRUE(may_follow_stop || read_sample_after(kSamplePeriod).may_follow_stop) << clock_time.count();
+    EXPECT_FALSE(read_sample_after(600s).may_follow_stop);
+  }
+}
+
+TEST_F(PlcSampleTest, P1APlcThatHasStoppedInAnOutageGivesNoSample) {
+  create_driver();
+  ASSERT_TRUE(read_sample_after(0s).has_readings);
+  plc.stopped_clock_ms = plc.read_clock_ms() + 20'000;
+  EXPECT_FALSE(read_sample_after(600s).has_readings);
+  EXPECT_FALSE(read_sample_after(kSamplePeriod).has_readings);
+  plc.stopped_clock_ms.reset();
+  read_sample_after(kSamplePeriod);
+  EXPECT_TRUE(read_sample_after(kSamplePeriod).has_readings);
+  EXPECT_TRUE(read_sample_after(600s).has_readings);
+}
+
+TEST_F(PlcSampleTest, P1APlcThatHasStoppedBeforeTheBootGivesNoSample) {
+  plc.stopped_clock_ms = 1000;
+  create_driver();
+  ASSERT_TRUE(io->start_boot(0));
+  EXPECT_FALSE(read_sample_after(Duration(kMaxScanPeriodMs + 2)).has_readings);
+}
+
+TEST_F(PlcSampleTest, AClockAtAWrongRateCostsOneSampleAfterAnOutage) {
+  create_driver();
+  for (int index = 0; index < 4; ++index) {
+    plc.stopped_clock_ms = index * 50'000;
+    EXPECT_EQ(read_sample_after(index == 1 ? 600s : kSamplePeriod).has_readings, index != 1) << index;
+  }
+}
+
+TEST_F(PlcSampleTest, P3AnotherSitesPlcGivesNoReading) {
+  plc.map.test_stamp = 0x9E3779B9;
+  plc.map.site_stamps = {plc.map.test_stamp};
+  create_driver();
+  for (const uint32_t stamp : {0x7654'3211U, plc.map.test_stamp, 0U}) {
+    plc.header.test_stamp = stamp;
+    const Sample& sample = read_sample_after(kSamplePeriod);
+    const bool is_other_site = stamp == 0x7654'3211U;
+    EXPECT_EQ(sample.totalisers_ml[0] == kNoReadingMl, is_other_site) << stamp;
+    EXPECT_EQ(sample.depth_m < 0, is_other_site) << stamp;
+  }
+}
+
+TEST_F(PlcSampleTest, ShadowModeIgnoresTheLevelSwitchesDuringATest) {
+  plc.has_level_switches = true;
+  plc.level_m = TestPlc::kFloatDepthM;
+  RegisterMap map = plc.map;
+  map.observed_block = std::exchange(map.control_block, std::nullopt);
+  io.emplace(ModbusClient(plc, plc, ModbusFraming::kTcp, 1), map.get_layout(), plc, arena.reset());
+  for (const uint32_t stamp : {0U, 0x9E3779B8U, 0x9E3779B9U}) {
+    plc.header.test_stamp = stamp;
+    EXPECT_EQ(read_sample_after(kSamplePeriod).actuators[0].level_switch,
+              stamp == 0x9E3779B8U ? LevelSwitch::kNone : LevelSwitch::kFloat)
+        << stamp;
+  }
+}
+
 // A PLC that ignores reads of the block that it lacks would answer no delimiter, and so give no sample.
 TEST(RegisterImage, ABlockThatIsOnlyObservedIsNoDelimiter) {
   RegisterMap map = make_standard_map(1, 1);

@@ -181,7 +181,8 @@ class TestPlc final : public ModbusLink, public Clock {
   float level_m = 1;
   float fall_rate_mps = 0;  // For each pump that runs.
   float level_error_m = 0;
-  std::optional<float> frozen_level_m;  // Replaces the reading.
+  std::optional<float> frozen_level_m;       // Replaces the reading.
+  std::optional<uint32_t> stopped_clock_ms;  // Replaces the clock in the header.
   bool has_level_switches = false;  // With both stuck open, a test shows what the controller does by itself.
   uint16_t cleared_flags = 0;       // Of each status.
   int write_count = 0;
@@ -219,7 +220,7 @@ class TestPlc final : public ModbusLink, public Clock {
     store_value(map.level.address,
                 is_level_invalid() ? NAN : frozen_level_m.value_or(level_m + level_error_m + noise_m));
     header.actuator_count = pumps.size();
-    header.clock_ms = read_clock_ms();
+    header.clock_ms = stopped_clock_ms.value_or(read_clock_ms());
     store_value(get_address(0), header);
     for (size_t index = 0; Pump & pump : pumps) {
       store_value(map.actuators[index].position.address,

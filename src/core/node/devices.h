@@ -44,6 +44,7 @@ struct TimedSample {
   Sample sample;
   Instant sampled_at;  // No later than the moment at which the readings were taken.
   std::optional<uint32_t> program_start_count{};  // Of the PLC, if its control block has been read.
+  bool needs_higher_epoch = false;                // A test of the PLC has used this one.
 };
 
 class FieldIo {

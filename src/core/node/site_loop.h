@@ -153,6 +153,7 @@ class SiteLoop final : private Platform {
     if (timed == nullptr) {
       return;
     }
+    needs_higher_epoch_ |= timed->needs_higher_epoch;
     Sample sample = timed->sample;
     const std::optional<uint32_t> start_count = timed->program_start_count;
     const bool is_metered = has_river_meter_ && sample.has_readings;

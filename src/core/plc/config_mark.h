@@ -9,6 +9,10 @@
 
 namespace stormmesh {
 
+// Every test stamp is odd. Until --test-plc has passed, the register holds the marked stamp without bit 0.
+inline constexpr uint32_t kTestPassedBit = 1;
+constexpr bool is_unfinished_test(uint32_t value) { return value != 0 && (value & kTestPassedBit) == 0; }
+
 struct ConfigMark {
   static constexpr int kVersionBitCount = 12;
   static constexpr uint32_t kMaxVersion = (1U << kVersionBitCount) - 1;

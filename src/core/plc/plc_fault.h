@@ -26,7 +26,8 @@ enum class PlcError : uint8_t {
   kWrongActuatorCount,  // The same.
   kWrongBootCount,      // The same.
   kStoppedClock,
-  kOtherSite,  // By its test stamp. It gets no write, and its orders are not read.
+  kUnsteadyClock,  // In the first sample after an outage.
+  kOtherSite,      // By its test stamp. It gets no write, and its orders are not read.
   // The PLC may not be driven. It still takes lockouts and releases.
   kOldVersion,
   kMissingFloat,   // The actuator's index.

@@ -31,6 +31,10 @@ constexpr int64_t kMinStartWindowMs = 1000;
 constexpr int64_t kObservationRetryMs = 300'000;
 // From the end of a slow sample to the start of the next.
 constexpr int64_t kMinIdleMs = 1000;
+// Of the PLC's clock against the controller's, between two readings.
+constexpr int64_t kMaxClockLagMs = 10'000;
+// A boot passes at most this many epochs of --test-plc one by one.
+constexpr uint32_t kMaxTestEpochCount = 16;
 // See Sample::has_failing_writes.
 constexpr uint8_t kMaxFailedCycleCount = 6;
 
@@ -266,10 +270,14 @@ RecordKey PlcIo::decode_synced_key(const PlcHeader& header) {
   return synced_key;
 }
 
+// P2: to skip the epochs that only --test-plc has used would leave a gap, so each gets a boot of one sample.
 uint32_t PlcIo::decode_last_key_epoch(const PlcHeader& header) {
   uint32_t epoch = discard_impossible_epoch(header.synced_key.epoch);
   for (size_t index = 0; index < actuators_.size(); ++index) {
-    epoch = std::max(epoch, discard_impossible_epoch(get_used_epoch(decode_status(index).last_key)));
+    const RecordKey key = decode_status(index).last_key;
+    if (!is_test_key(key) || key.epoch > uint64_t{header.boot_count} + kMaxTestEpochCount) {
+      epoch = std::max(epoch, discard_impossible_epoch(get_used_epoch(key)));
+    }
   }
   return epoch;
 }
@@ -317,7 +325,9 @@ std::optional<BootState> PlcIo::start_boot(uint32_t last_epoch) {
     return std::nullopt;
   }
   epoch_ = std::exchange(written_epoch_, 0);
-  stop_detector_.add_sample(header_received_ms_, {}, header_.value_or(PlcHeader{}).clock_ms);
+  plc_clock_ms_ = header_.value_or(PlcHeader{}).clock_ms;
+  clock_change_ms_ = header_received_ms_;
+  stop_detector_.add_sample(header_received_ms_, {}, plc_clock_ms_);
   return BootState{epoch_, synced_key, !defect_};
 }
 
@@ -408,7 +418,7 @@ const TimedSample& PlcIo::poll_sample(int64_t wall_ms) {
   sample_.sample.may_follow_stop =
       !is_clock_undated &&
       stop_detector_.add_sample(time_ms, sample_.sample.has_readings ? std::nullopt : read_fault_,
-                                has_plc_clock_ ? plc_clock_ms_ : std::nullopt);
+                                has_plc_clock_ ? plc_clock_ms_ : std::nullopt, sample_.program_start_count);
   return sample_;
 }
 
@@ -443,10 +453,12 @@ bool PlcIo::read_observed_block() {
   const bool is_read = !read_ranges(true);
   const auto header = decode_control_registers<PlcHeader>(0);
   const bool is_valid = is_read && !check_header(header);
+  // In --test-plc a technician moves the switches.
+  const bool has_switches =
+      is_valid && header.version == kControlBlockVersion && !is_unfinished_test(header.test_stamp);
   for (size_t index = 0; index < actuators_.size(); ++index) {
-    actuators_[index].level_switch = is_valid && header.version == kControlBlockVersion
-                                         ? decode_level_switch(decode_status(index).flags)
-                                         : LevelSwitch::kNone;
+    actuators_[index].level_switch =
+        has_switches ? decode_level_switch(decode_status(index).flags) : LevelSwitch::kNone;
   }
   return is_valid;
 }
@@ -457,9 +469,14 @@ std::optional<PlcFault> PlcIo::check_plc_clock(int64_t start_ms) {
     return start_ms > clock_change_ms_ + kMaxScanPeriodMs ? std::optional(PlcFault{PlcError::kStoppedClock})
                                                           : std::nullopt;
   }
+  // P1: a clock that has not kept time through an outage may have stopped in it, so the next sample decides.
+  const int64_t step_ms = static_cast<int32_t>(clock_ms - plc_clock_ms_.value_or(0));
+  const bool may_have_stopped = plc_clock_ms_ && sample_.sample.follows_gap &&
+                                read_fault_.value_or(PlcFault{}).error != PlcError::kUnsteadyClock &&
+                                std::abs(header_received_ms_ - clock_change_ms_ - step_ms) > kMaxClockLagMs;
   plc_clock_ms_ = clock_ms;
   clock_change_ms_ = header_received_ms_;
-  return std::nullopt;
+  return may_have_stopped ? std::optional(PlcFault{PlcError::kUnsteadyClock}) : std::nullopt;
 }
 
 void PlcIo::decode_readings() {
@@ -485,8 +502,7 @@ void PlcIo::decode_readings() {
   }
   Sample& sample = sample_.sample;
   sample.depth_m = decode_level_m(decode_point(layout_.level));
-  if (const RainGaugePoints* gauge = layout_.rain_gauge;
-      gauge != nullptr && !image_.is_refused(gauge->counter)) {
+  if (const RainGaugePoints* gauge = layout_.rain_gauge; gauge != nullptr && is_readable(gauge->counter)) {
     sample.rain_um = decode_rain_um(*gauge, image_.find_registers(gauge->counter), layout_.order);
   }
   sample.actuators = actuators_;
@@ -496,10 +512,13 @@ void PlcIo::decode_readings() {
   sample.has_plc_clock = has_plc_clock_;
 }
 
+// P3: the readings of another site's PLC are not this site's.
+bool PlcIo::is_readable(const RegisterPoint& point) {
+  return !(refusal_ && image_.is_refused(point)) && !(defect_ && defect_->error == PlcError::kOtherSite);
+}
+
 double PlcIo::decode_point(const RegisterPoint& point) {
-  return refusal_ && image_.is_refused(point)
-             ? std::nan("")
-             : point.decode_value(image_.find_registers(point), layout_.order);
+  return is_readable(point) ? point.decode_value(image_.find_registers(point), layout_.order) : std::nan("");
 }
 
 // No value of one register discards the sample, which lockouts and the log of spills need.
@@ -557,9 +576,8 @@ void PlcIo::apply_status(size_t index, const PlcActuatorStatus& status) {
       .is_latched_locally = status.has_flag(PlcActuatorStatus::kLocalLatchFlag)};
   reading.is_locked_out = reading.orders.is_locked_out();
   reading.level_switch = decode_level_switch(status.flags);
-  reading.last_key = is_test_key(status.last_key) && get_used_epoch(status.last_key) < epoch_
-                         ? RecordKey{}
-                         : status.last_key;
+  reading.last_key = is_test_key(status.last_key) ? RecordKey{} : status.last_key;
+  sample_.needs_higher_epoch |= is_test_key(status.last_key) && get_used_epoch(status.last_key) >= epoch_;
   latest_changes_ms_[index] = std::max(latest_changes_ms_[index], convert_age(status.change_age_ms));
   reading.last_change_ms = std::max(kNeverMs, round_down_to_period(latest_changes_ms_[index]));
   reading.run_state_since_ms = convert_age(status.run_state_age_ms);

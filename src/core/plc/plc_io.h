@@ -80,6 +80,7 @@ class PlcIo {
   void store_config_mark();
   void restore_boot_count();
   void decode_readings();
+  bool is_readable(const RegisterPoint& point);
   double decode_point(const RegisterPoint& point);
   void decode_actuator(size_t index);
   void apply_status(size_t index, const PlcActuatorStatus& status);

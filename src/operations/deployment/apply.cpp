@@ -88,26 +88,57 @@ class ScenarioChange {
     if (problems.empty()) {
       remove_historians();
     }
+    if (problems.empty() && !options_.is_offline) {
+      problems = wait_for_shadow_sites();
+    }
     return problems.empty() && !options_.is_offline ? check_plcs() : problems;
   }
 
  private:
-  // A site whose PLC may not be driven takes its configuration, but does not follow its mode.
-  std::vector<std::string> check_plcs() const {
+  bool is_in_service(const ControllerConfig& target) const {
+    return target.state == ServiceState::kActive && !editor_.is_revoked(target.site.site);
+  }
+
+  RolloutTask make_status_task(const ControllerConfig& target) const {
+    return make_rollout_task(target.name, editor_.deployment.get_site_path(target.site.site), target, target);
+  }
+
+  // P1: a restart before a pump's return would leave it to the watchdog, which knows no minimum run.
+  std::vector<std::string> wait_for_shadow_sites() const {
     std::vector<RolloutTask> tasks;
     std::set<SiteIndex> changed_sites;
     for (const ControllerConfig& target : targets_) {
-      const SiteIndex site = target.site.site;
-      if (target.state == ServiceState::kActive && target.site.mode != SiteMode::kShadow &&
-          !target.actuators.empty() && !editor_.is_revoked(site)) {
-        tasks.push_back(
-            make_rollout_task(target.name, editor_.deployment.get_site_path(site), target, target));
-        if (target.needs_reboot_from(installed_[site]) || editor_.withdrawn_sites.contains(site)) {
-          changed_sites.insert(site);
+      if (is_in_service(target) && target.site.mode == SiteMode::kShadow && !target.actuators.empty()) {
+        tasks.push_back(make_status_task(target));
+        if (installed_[target.site.site].site.mode != SiteMode::kShadow) {
+          changed_sites.insert(target.site.site);
         }
       }
     }
-    return list_plc_defects(tasks, changed_sites, record_.calendar, options_);
+    return wait_for_returns(tasks, changed_sites, record_.calendar, options_);
+  }
+
+  // A site whose PLC may not be driven, or whose file is withdrawn, does not follow its mode.
+  std::vector<std::string> check_plcs() const {
+    std::vector<RolloutTask> tasks;
+    std::set<SiteIndex> changed_sites;
+    std::set<SiteIndex> driving_sites;
+    for (const ControllerConfig& target : targets_) {
+      const SiteIndex site = target.site.site;
+      if (!is_in_service(target)) {
+        continue;
+      }
+      tasks.push_back(make_status_task(target));
+      const bool is_driving = target.site.mode != SiteMode::kShadow && !target.actuators.empty();
+      if (is_driving) {
+        driving_sites.insert(site);
+      }
+      if ((is_driving && target.needs_reboot_from(installed_[site])) ||
+          editor_.withdrawn_sites.contains(site)) {
+        changed_sites.insert(site);
+      }
+    }
+    return list_plc_defects(tasks, changed_sites, driving_sites, record_.calendar, options_);
   }
 
   // The order of a rollout rests on knowing what each site runs.

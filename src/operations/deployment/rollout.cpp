@@ -346,8 +346,34 @@ std::vector<std::string> wait_for_uploads(std::span<const RolloutTask> tasks, co
   return problems;
 }
 
-std::vector<std::string> list_plc_defects(std::span<const RolloutTask> tasks,
+std::vector<std::string> wait_for_returns(std::span<const RolloutTask> tasks,
                                           const std::set<SiteIndex>& changed_sites, const Calendar& calendar,
+                                          const RolloutOptions& options) {
+  if (tasks.empty()) {
+    return {};
+  }
+  ManagementClient client = make_client(tasks, calendar);
+  const auto has_returned = [](const RolloutTask& /*task*/, const ProgramStatus& status) {
+    return status.readiness != Readiness::kWorking;
+  };
+  std::vector<RolloutTask> driving_tasks;
+  for (const RolloutTask* task : poll_programs(client, tasks, kSurveyTimeoutUs, has_returned)) {
+    if (changed_sites.contains(task->link.id) || client.find_status(task->link.id) != nullptr) {
+      options.report_progress(task->name + " returns its actuators to the PLC");
+      driving_tasks.push_back(*task);
+    }
+  }
+  std::vector<std::string> problems;
+  for (const RolloutTask* task :
+       poll_programs(client, driving_tasks, get_settling_timeout_us(calendar, options), has_returned)) {
+    problems.push_back(fmt::format("{} is silent or has not returned its actuators to the PLC", task->name));
+  }
+  return problems;
+}
+
+std::vector<std::string> list_plc_defects(std::span<const RolloutTask> tasks,
+                                          const std::set<SiteIndex>& changed_sites,
+                                          const std::set<SiteIndex>& driving_sites, const Calendar& calendar,
                                           const RolloutOptions& options) {
   if (tasks.empty()) {
     return {};
@@ -367,8 +393,10 @@ std::vector<std::string> list_plc_defects(std::span<const RolloutTask> tasks,
   for (const RolloutTask& task : tasks) {
     const ProgramStatus* status = client.find_status(task.link.id);
     if (status == nullptr || !has_booted(task, *status)) {
-      options.report_progress(
-          fmt::format("warning: {} is silent or has not booted, so its PLC is unchecked", task.name));
+      if (driving_sites.contains(task.link.id) || changed_sites.contains(task.link.id)) {
+        options.report_progress(
+            fmt::format("warning: {} is silent or has not booted, so its PLC is unchecked", task.name));
+      }
     } else if (!status->plc_defect.empty()) {
       problems.push_back(fmt::format("{} runs in shadow mode: {}", task.name, status->plc_defect));
     }

@@ -70,10 +70,18 @@ std::set<SiteIndex> refuse_outdated_files(std::span<const RolloutTask> tasks, co
 std::vector<std::string> wait_for_uploads(std::span<const RolloutTask> tasks, const Calendar& calendar,
                                           const RolloutOptions& options);
 
-// Returns a line for each site of `tasks` that runs in shadow mode because of its PLC. It waits for the boot
-// of those in `changed_sites`, and reports one that does not boot as progress.
-std::vector<std::string> list_plc_defects(std::span<const RolloutTask> tasks,
+// Waits until each site of `tasks`, whose file has the mode `shadow`, drives no actuator. A silent one counts
+// only if it is in `changed_sites`. Returns a line for each site that does not get there.
+std::vector<std::string> wait_for_returns(std::span<const RolloutTask> tasks,
                                           const std::set<SiteIndex>& changed_sites, const Calendar& calendar,
+                                          const RolloutOptions& options);
+
+// Returns a line for each site of `tasks` that runs in shadow mode because of its PLC or a withdrawn file. It
+// waits for the boot of those in `changed_sites`. One of those or of `driving_sites` that has not booted is
+// reported as progress.
+std::vector<std::string> list_plc_defects(std::span<const RolloutTask> tasks,
+                                          const std::set<SiteIndex>& changed_sites,
+                                          const std::set<SiteIndex>& driving_sites, const Calendar& calendar,
                                           const RolloutOptions& options);
 
 // Asks briefly.

@@ -40,7 +40,7 @@ class SiteTest {
   }
 
   void run_steps() {
-    write_header_value(kTestStampOffset, &PlcHeader::test_stamp, 0);
+    write_header_value(kTestStampOffset, &PlcHeader::test_stamp, stamp_ & ~kTestPassedBit);
     keep_last_key();
     call_each(&ActuatorTest::remove_test_orders);
     probe_.set_heartbeats(true);
@@ -92,8 +92,10 @@ class SiteTest {
     RecordKey synced_key = get_header().synced_key;
     uint32_t boot_count = get_header().boot_count;
     for (const PlcActuatorStatus& status : probe_.get_snapshot().statuses) {
-      synced_key = is_test_key(status.last_key) ? synced_key : std::max(synced_key, status.last_key);
-      boot_count = std::max(boot_count, get_used_epoch(status.last_key));
+      if (!is_test_key(status.last_key)) {
+        synced_key = std::max(synced_key, status.last_key);
+        boot_count = std::max(boot_count, status.last_key.epoch);
+      }
     }
     write_header_value(kSyncedKeyOffset, &PlcHeader::synced_key, synced_key);
     write_header_value(kBootCountOffset, &PlcHeader::boot_count, boot_count);
@@ -220,7 +222,6 @@ class SiteTest {
     write_header_value(kBootCountOffset, &PlcHeader::boot_count, std::max(original.boot_count, 1U));
     write_header_value(kSyncedKeyOffset, &PlcHeader::synced_key,
                        std::max(original.synced_key, RecordKey{0, 1}));
-    write_header_value(kTestStampOffset, &PlcHeader::test_stamp, ~stamp_);
     const PlcSnapshot before = cycle_power();
     write_header_value(kBootCountOffset, &PlcHeader::boot_count, original.boot_count);
     write_header_value(kSyncedKeyOffset, &PlcHeader::synced_key, original.synced_key);

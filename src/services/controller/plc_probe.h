@@ -40,10 +40,10 @@ class PlcProbe {
   // `config` has a control block.
   explicit PlcProbe(const ControllerConfig& config);
 
-  // With the later ConfigMark of the configuration and the last snapshot.
+  // With the later ConfigMark of the configuration and the last snapshot, also that of an unfinished test.
   uint32_t get_test_stamp() const {
     const std::optional<ConfigMark> mark =
-        ConfigMark::decode_register(snapshot_.header.test_stamp, map_.test_stamp);
+        ConfigMark::decode_register(snapshot_.header.test_stamp | kTestPassedBit, map_.test_stamp);
     return (mark && mark->supersedes(map_.config_mark) ? *mark : map_.config_mark)
         .encode_register(map_.test_stamp);
   }

@@ -24,7 +24,12 @@ class SystemBoot final : public BootDevices, private FieldIo {
 
   bool has_boot_counter() override { return io_.has_control_block(); }
   std::optional<uint32_t> read_last_epoch() override { return io_.read_last_epoch(); }
-  std::optional<BootState> start_boot(uint32_t last_epoch) override { return io_.start_boot(last_epoch); }
+  // P1: only after a scan does the PLC's clock show whether its program runs.
+  std::optional<BootState> start_boot(uint32_t last_epoch) override {
+    const std::optional<BootState> state = io_.start_boot(last_epoch);
+    first_sample_ms_ = io_.has_control_block() ? io_clock_.read_ms() + kMaxScanPeriodMs + 2 : kNeverMs;
+    return state;
+  }
   Clock& get_clock() override { return clock_; }
   FieldIo& get_field_io() override { return *this; }
   Radio& get_radio() override { return radio_; }
@@ -39,8 +44,9 @@ class SystemBoot final : public BootDevices, private FieldIo {
                       const LinkPort::Handler& handle_message) override {
     if (controller != nullptr) {
       const Instant transmit_time = std::max(controller->get_next_transmit_time(), radio_.get_next_slot());
-      timeout = std::min({timeout, Duration(io_.get_next_sample_ms() - io_clock_.read_ms()),
-                          transmit_time - clock_.read_time()});
+      const int64_t sample_ms = std::max(io_.get_next_sample_ms(), first_sample_ms_);
+      timeout =
+          std::min({timeout, Duration(sample_ms - io_clock_.read_ms()), transmit_time - clock_.read_time()});
     }
     port_.exchange_datagrams(calendar_.convert_to_real_us(timeout), [&](const LinkMessage& message) {
       if (message.channel != Channel::kRadio) {
@@ -56,7 +62,7 @@ class SystemBoot final : public BootDevices, private FieldIo {
   const TimedSample* read_sample() override {
     const Instant start = clock_.read_time();
     const Instant io_start = io_clock_.read_time();
-    const TimedSample* sample = io_.read_sample();
+    const TimedSample* sample = io_clock_.read_ms() < first_sample_ms_ ? nullptr : io_.read_sample();
     if (sample == nullptr) {
       return nullptr;
     }
@@ -78,6 +84,7 @@ class SystemBoot final : public BootDevices, private FieldIo {
   ModbusIo io_;
   LinkRadio radio_;
   TimedSample sample_;
+  int64_t first_sample_ms_ = kNeverMs;  // On the I/O clock.
 };
 
 class SystemDevices final : public ControllerDevices {

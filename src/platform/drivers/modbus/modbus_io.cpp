@@ -66,6 +66,8 @@ std::string describe_error(const PlcFault& fault) {
       return describe_mismatch("after a write, the boot count reads");
     case PlcError::kStoppedClock:
       return "the clock of the control block stands still, so the PLC's program is not running";
+    case PlcError::kUnsteadyClock:
+      return "the clock of the control block has not kept time, so the PLC has stopped or restarted";
     case PlcError::kMissingFloat:
       return fmt::format("actuator {} has no float fitted", fault.value);
     case PlcError::kMissingCutOut:
