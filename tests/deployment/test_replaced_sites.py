@@ -178,6 +178,26 @@ def test_a_site_with_an_old_image_does_not_drive_with_a_withdrawn_limit(running_
     assert pilot.read_running_config("N3")["site"] == new_site
 
 
+def test_a_site_with_an_old_image_from_shadow_mode_takes_lockouts_and_does_not_drive(pilot: Pilot) -> None:
+    pilot.commission("shadow")
+    pilot.start_everything()
+    old_text = pilot.get_machine_path("N3").read_text()
+    pilot.edit_sites(",shadow$", ",local")
+    pilot.apply_scenario()
+    new_site = pilot.read_running_config("N3")["site"]
+    pilot.kill_program("N3")
+    pilot.get_machine_path("N3").write_text(old_text)
+    pilot.start_program("N3")
+    pilot.send_order("lockout", "G_N3")
+    [gate] = pilot.plcs["N3"].gates
+    assert gate.is_locked_out and not gate.is_driven
+    assert "is withdrawn; run `stormmesh apply`" in pilot.read_log("N3")
+
+    pilot.apply_scenario()
+    assert pilot.read_running_config("N3")["site"] == new_site
+    pilot.send_order("release", "G_N3")
+
+
 def test_a_site_without_a_control_block_learns_from_the_historian_that_its_file_is_withdrawn(
         pilot: Pilot) -> None:
     def list_alarm_epochs() -> list[tuple[int]]:

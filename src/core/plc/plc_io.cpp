@@ -77,6 +77,13 @@ std::optional<ConfigMark> decode_own_mark(uint32_t value, uint32_t test_stamp, c
   return is_own ? mark : std::nullopt;
 }
 
+std::optional<PlcFault> check_config_mark(const PlcHeader& header, const RegisterLayout& layout) {
+  const std::optional<ConfigMark> mark = decode_own_mark(header.test_stamp, layout.test_stamp, layout);
+  return mark && mark->supersedes(layout.config_mark)
+             ? std::optional(PlcFault{PlcError::kOutdatedConfig, mark->version, layout.config_mark.version})
+             : std::nullopt;
+}
+
 }  // namespace
 
 size_t PlcIo::compute_arena_size(const RegisterLayout& layout) {
@@ -160,9 +167,8 @@ bool PlcIo::may_be_other_site(const PlcHeader& header) const {
 }
 
 std::optional<PlcFault> PlcIo::find_defect(const PlcHeader& header) {
-  const std::optional<ConfigMark> mark = decode_own_mark(header.test_stamp, layout_.test_stamp, layout_);
-  if (mark && mark->supersedes(layout_.config_mark)) {
-    return PlcFault{PlcError::kOutdatedConfig, mark->version, layout_.config_mark.version};
+  if (const std::optional<PlcFault> fault = check_config_mark(header, layout_)) {
+    return fault;
   }
   for (uint32_t index = 0; index < actuators_.size(); ++index) {
     const PlcActuatorStatus status = decode_status(index);
@@ -181,7 +187,8 @@ std::optional<PlcFault> PlcIo::find_defect(const PlcHeader& header) {
       return PlcFault{PlcError::kMissingCutOut, index};
     }
   }
-  return actuators_.empty() || mark ? std::nullopt : std::optional(PlcFault{PlcError::kUntested});
+  const bool is_tested = decode_own_mark(header.test_stamp, layout_.test_stamp, layout_).has_value();
+  return actuators_.empty() || is_tested ? std::nullopt : std::optional(PlcFault{PlcError::kUntested});
 }
 
 PlcActuatorStatus PlcIo::decode_status(size_t index) {
@@ -453,6 +460,9 @@ bool PlcIo::read_observed_block() {
   const bool is_read = !read_ranges(true);
   const auto header = decode_control_registers<PlcHeader>(0);
   const bool is_valid = is_read && !check_header(header);
+  if (is_valid && header.version == kControlBlockVersion) {
+    defect_ = check_config_mark(header, layout_);
+  }
   // In --test-plc a technician moves the switches.
   const bool has_switches =
       is_valid && header.version == kControlBlockVersion && !is_unfinished_test(header.test_stamp);

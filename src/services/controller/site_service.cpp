@@ -95,8 +95,7 @@ class SiteService {
       if (needs_reboot_) {
         shut_down_node();
         needs_reboot_ = false;
-        boot_.reset();  // A serial line can be open only once.
-        boot_ = std::make_unique<Boot>(program_.get_config(), *devices_, program_.get_port());
+        replace_boot();
         cycle_count_at_change_ = 0;
         connect_historians();
       }
@@ -121,6 +120,20 @@ class SiteService {
   }
 
  private:
+  // A file in mode `shadow` that its PLC shows to be withdrawn must not keep lockouts from that PLC. So the
+  // next boot uses the control block, as in mode `local`, but may not drive.
+  void replace_boot() {
+    ControllerConfig config = program_.get_config();
+    has_withdrawn_shadow_file_ =
+        config.site.mode == SiteMode::kShadow && boot_ &&
+        (has_withdrawn_shadow_file_ || boot_->config.site.mode == SiteMode::kShadow) &&
+        boot_->config.program.version == config.program.version && config.modbus.control_block &&
+        boot_->devices->find_plc_defect();
+    config.site.mode = has_withdrawn_shadow_file_ ? SiteMode::kLocal : config.site.mode;
+    boot_.reset();  // A serial line can be open only once.
+    boot_ = std::make_unique<Boot>(std::move(config), *devices_, program_.get_port());
+  }
+
   void shut_down_node() {
     if (boot_ && boot_->node) {
       boot_->node->shut_down(boot_->devices->read_clock_step_ms());
@@ -182,7 +195,8 @@ class SiteService {
       }
       boot.node->poll();
       needs_reboot_ = (boot.is_ending && boot.node->end_control()) || boot.node->needs_reboot() ||
-                      (!boot.is_ending && boot.may_drive == find_defect().has_value());
+                      (!boot.is_ending && boot.may_drive == find_defect().has_value()) ||
+                      (boot.config.site.mode == SiteMode::kShadow && boot.devices->find_plc_defect());
       const EventLog& log = boot.node->get_controller().get_log();
       program_.set_last_key(pack_key(log.get_last_key()));
       // A receipt also reaches a site that has no direct path to the historian.
@@ -215,7 +229,8 @@ class SiteService {
     report_blocker();
     if (state) {
       log_line("site {} booted into epoch {}", boot.config.name, state->epoch);
-      boot.may_drive = state->may_drive = state->may_drive && !is_config_withdrawn();
+      boot.may_drive = state->may_drive =
+          state->may_drive && !is_config_withdrawn() && !has_withdrawn_shadow_file_;
       const std::string defect = boot.may_drive ? "" : find_defect().value_or("");
       program_.set_plc_defect(defect);
       if (!boot.may_drive) {
@@ -308,6 +323,7 @@ class SiteService {
   FaultLog boot_faults_{"boot"};
   bool needs_reboot_ = true;
   bool is_revoked_ = false;
+  bool has_withdrawn_shadow_file_ = false;                                  // For this boot.
   uint32_t latest_config_version_ = program_.get_config().program.version;  // Also by any EpochAnswer.
   int64_t cycle_count_at_change_ = 0;
   std::unique_ptr<Boot> boot_;
