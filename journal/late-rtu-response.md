@@ -30,6 +30,10 @@ The delimiters first counted only the exceptions 1 to 3 as a response. Since the
 exception 4 gave no sample at all, where it had lost four. The exhaustive tests missed this, because their server always answered with exception 1.
 Now any exception counts for an unused table, whose function code identifies it. In a used table it does not: a transient exception could be that of another read.
 
+A server that refuses the only read of a unique size, and ignores unused tables, still gives no sample (`KnownBugARefusedDelimiter...`).
+We tried to accept that read's exception as the closing delimiter if no other read of the sample was refused. Samples returned, but stall pattern 1494 of the exhaustive test swapped a level and a total, so we undid it.
+The likely cause is that a later sample without delimiters takes a late exception for a refusal, where a late value would have the wrong size.
+
 ## Tests
 
 `ModbusClientTest.ALateRtuResponseIsNotTakenForTheNext`, and `NoSequenceOfRtuStallsShiftsASample*`, which try all 4,096 patterns of 12 stalls on five maps.

@@ -20,9 +20,18 @@ This also covers an old file from the shadow phase, which reads no mark (XK2, fo
 | Tell the neighbours | A new frame field, and disk state at each of them. |
 
 **What remains.** A site without a control block that has no direct path to a historian, or boots while all are down, controls by the old file until one answers. The table is not in a backup; running sites fill it again within 25 s.
-A site with an old file in mode `shadow` has the alarm, but takes no lockout until `apply`.
 
 **Cost.** Five bytes in a request, four in an answer, and a table in store format 8.
 
 **Test.** `test_a_site_without_a_control_block_learns_from_the_historian_that_its_file_is_withdrawn`, which also restarts the historian.
 The test was not run without the fix. The tester's script exits 0 with it.
+
+## An old file from the shadow phase took no lockout (XK2)
+
+A shadow site only observes its control block, so a lockout stayed `pending` until `apply`. It now compares the mark in that block too.
+If the mark is later than its file, it boots again with the control block, and without the right to drive, as with any other withdrawn file.
+
+The historian's answer alone does not suffice: the later file may be in shadow mode too, at a PLC that must get no write. A mark shows that a controller or a test has written there.
+The cost is that an old shadow image writes its boot count to such a PLC, even if the site has gone back to shadow mode.
+
+`test_a_site_with_an_old_image_from_shadow_mode_takes_lockouts_and_does_not_drive` fails without the fix, and the tester's script exits 0 with it.

@@ -11,6 +11,6 @@
 Of the [leads from the core's tester](leads-from-outside-tests.md#the-core), these were only read:
 
 - A relay that rejects spikes no longer keeps its pressure under its parent's age, since it [forwards the older sample](age-of-own-sample.md).
+  A site with actuators still takes no decision on up to 10 spikes in a row, so its fallback can be 50 s late. P1 forbids a command on such a reading, and the watchdog runs meanwhile.
 - A counter that rests at 65,535 is the documented mark of a failed gauge. It raises an alarm, and the next tip ends it.
-- The first sample from a stopped PLC after an outage of its link still counts as fresh. The next one shows the stop, and a stopped PLC applies no command.
 - The clock of a rehearsal's PLCs still stands for the 5 to 10 s before the storm. Sites log that and recover.

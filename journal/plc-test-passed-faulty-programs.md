@@ -8,7 +8,7 @@
 
 The first attempt went on with ordinary test keys in the next epoch. The next boot then had to skip that epoch, and the historian wrote a gap for it. No record has the sequence 0, so a boot can use that epoch.
 
-**Cost.** About a minute more for each actuator. A second test without a boot in between leaves an empty epoch. A controller of an earlier release skips one after any test.
+**Cost.** About a minute more for each actuator. A second test without a boot in between costs [one more boot](second-plc-test-skips-an-epoch.md). A controller of an earlier release skips one after any test.
 
 **Tests.** Five more planted defects in `test_a_planted_defect_fails`.
 The new tests of this bug were seen to fail without the fix.

@@ -31,4 +31,18 @@ The first version did not delay the law's start either. `P4TheLocalRuleReleasesT
 A run signal in the control block would be exact, but is a new version of that block. The rule does not cover a pump that rules start, or a PLC whose start depth is below the model's.
 `ATakeoverDoesNotStopAPumpWhoseFeedbackHasNotYetRisen` fails without it.
 
-It also misses a pump that lowers the level below its start depth before the next decision (YO3), which a tester stopped after 6 s. That is an expected failure, and needs the run signal.
+## A pump that has already lowered the level (YO3)
+
+That rule missed a pump that lowers the level below its start depth before the next decision, and a tester stopped one after 6 s.
+A takeover now also waits 20 s after a level that moves by over two standard deviations of noise, and is within one such step and four deviations of the start depth.
+The tester's four runs then lasted 137 to 138 s. `ATakeoverDoesNotStopAPumpThatHasLowered...` and `ATakeoverKeepsTheMinimumRun...` fail without the fix.
+
+| option, judged by reasoning | why not |
+| --- | --- |
+| Lower the depth of the first rule by a margin | A slowly rising level uses up the 20 s before the pump starts. |
+| Never take over within that margin | An acknowledged override to stop would leave a steady well to the hardware, which may start the pump an hour later. |
+
+**Cost.** A takeover near the start depth can come 20 s later or more, and the hardware may start the pump meanwhile.
+
+**What no fix can cover.** If the level has moved by less than its noise, the readings are those of a pump at rest until the feedback rises. Only a run signal would tell them apart
+(`KnownBugATakeoverStopsAPumpWhoseStartIsWithinTheNoiseOfTheLevel`).

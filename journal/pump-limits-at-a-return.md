@@ -24,4 +24,6 @@ A `mesh` site that reboots during such an override forgets who took the pump, an
 The tests are `AnOverrideLeavesNoWaitForStartsThatTheOwnOperationHasUsed` and `AnOverrideToRunDoesNotKeep...`; both fail without the fix.
 
 **What a tester then found (YO2).** An override that arrived within the minimum rest still took the pump over stopped, for 529 s. It now leaves any pump without a start to the hardware (`AnOverrideToRunInTheRest...`, which failed before).
-A long override that has run the pump dry with its last start still holds it off until the flood level. Returning it there would need the trip detector and the audit to know a return under an override; we did not try that. It is an expected failure.
+A long override that had run the pump dry with its last start still held it off until the flood level. Such a pump now returns after its minimum rest, if the law would leave it to the hardware anyway.
+The override takes it over again once the hardware has started it. Where the law drives the pump, it would be held off without the override too, so it is not returned.
+`AnOverrideToRunReturnsAPumpAfterItsLastStart` fails without this, and the tester's script exits 0.

@@ -15,4 +15,12 @@ The new tests of this bug were seen to fail without the fix.
 
 A tester's healthy pump was held off until the well was at 3.2 m, above its limit of 3. The boot had moved the log's dates by what it took for a step of the clock, which was a local latch, and had dated records of the future as the present.
 Too high a count overflows the well, and too low a count costs a start or two. So a boot now recalls starts only while the pump is still driven and the PLC's last change agrees with the log.
-A restart for a step of the clock, or of over a minute, therefore forgets them. `ABootRecallsNoStartThatIsOverAnHourOld` fails without this.
+`ABootRecallsNoStartThatIsOverAnHourOld` fails without this.
+
+## That repair forgot the starts after a restart of over a minute (ZR2)
+
+A tester got 8 commanded starts in 1,814 s, because the watchdog had ended the drive. But the watchdog does not alter the PLC's age of the last change.
+So an undriven pump's starts are recalled too, if that age dates the last applied command within 20 s of the log. The guard leaves a pump to the hardware if only recalled starts exhaust it, so they cannot hold it off.
+The tester's script now has 6 starts, and that of YK1 still exits 0. `ALongRestartRecallsTheStartsOfADeadFeedback` and `RecalledStartsDoNotKeepAPumpFromItsOwnStart` fail without the fix.
+
+A boot still forgets them after a step of its clock, or if the PLC has restarted or been latched meanwhile. Nothing then dates the log (`KnownBugAPowerCutForgetsTheStartsOfADeadFeedback`).

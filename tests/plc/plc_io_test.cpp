@@ -1,5 +1,7 @@
 // The PLC driver under restarts, replacements, lost responses and wrong readings.
 
+#include <gtest/gtest-spi.h>
+
 #include "plc/station_fixture.h"
 
 namespace stormmesh::test {
@@ -333,6 +335,16 @@ TEST_F(PlcSampleTest, P1APlcThatHasStoppedBeforeTheBootGivesNoSample) {
   create_driver();
   ASSERT_TRUE(io->start_boot(0));
   EXPECT_FALSE(read_sample_after(Duration(kMaxScanPeriodMs + 2)).has_readings);
+}
+
+TEST_F(PlcSampleTest, KnownBugAShadowBootTakesOneSampleFromAStoppedPlc) {
+  plc.stopped_clock_ms = 1000;
+  RegisterMap map = plc.map;
+  map.observed_block = std::exchange(map.control_block, std::nullopt);
+  io.emplace(ModbusClient(plc, plc, ModbusFraming::kTcp, 1), map.get_layout(), plc, arena.reset());
+  ASSERT_TRUE(io->start_boot(0));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(read_sample_after(kSamplePeriod).has_readings), "has_readings");
+  EXPECT_FALSE(read_sample_after(kSamplePeriod).has_readings);
 }
 
 TEST_F(PlcSampleTest, AClockAtAWrongRateCostsOneSampleAfterAnOutage) {

@@ -1,6 +1,8 @@
 // P1: a pump's limits hold for each start and stop, whatever its feedback does and whoever gets the pump
 // next.
 
+#include <gtest/gtest-spi.h>
+
 #include "plc/station_fixture.h"
 
 namespace stormmesh::test {
@@ -75,6 +77,22 @@ TEST_F(PumpLimitsTest, ALongRestartRecallsTheStartsOfADeadFeedback) {
     switch_pump(true);
   }
   EXPECT_GE(Duration(plc->now_ms - first_start_ms), 59min);
+}
+
+TEST_F(PumpLimitsTest, KnownBugAPowerCutForgetsTheStartsOfADeadFeedback) {
+  get_pump().feedback_delay = 24h;
+  get_pump().position_reading = 0;
+  store_override(0, 0);
+  start_pump_under_override();
+  const int64_t first_start_ms = plc->now_ms;
+  for (int count = 0; count < get_limits().max_starts_per_hour; ++count) {
+    switch_pump(false);
+    plc->advance_time(70s);
+    plc->restart_program();
+    boot_controller();
+    switch_pump(true);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(Duration(plc->now_ms - first_start_ms), 59min), "59min");
 }
 
 TEST_F(PumpLimitsTest, RecalledStartsDoNotKeepAPumpFromItsOwnStart) {
