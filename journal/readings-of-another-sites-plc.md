@@ -11,3 +11,4 @@
 **Cost.** A renamed site in control looks the same, and has no readings until its test. A site whose file has the mode `shadow`, or that has no actuators, checks no stamp.
 
 **Test.** `P3AnotherSitesPlcGivesNoReading` fails without the fix.
+`test_a_plc_address_edited_at_the_site_books_no_water` waited for such a reading. Its second PLC now has the site's own stamp, and its checks are unchanged.

@@ -397,6 +397,8 @@ def test_a_plc_address_edited_at_the_site_books_no_water(pilot):
     start_site(pilot)
     pilot.kill_program("R2")
     pilot.start_plc("R6").total_litres = 5000
+    # With another site's stamp it would give no reading at all.
+    pilot.plcs["R6"].program.test_stamp = pilot.plcs["R2"].program.test_stamp
     replace_text(pilot.get_machine_path("R2"),
                  *(pilot.read_config(site)["modbus"]["tcp"] for site in ("R2", "R6")))
     pilot.start_program("R2")
