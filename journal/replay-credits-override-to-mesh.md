@@ -22,4 +22,7 @@
 An actuator that is in position is now locked at once. That leaves an error of 51 m3, or 2.8%, which misses the 0.5% of the other cases; we take it for the radio's delay, which the recorded times include already.
 `test_simulated_controllers_lock_a_gate_where_it_was_locked` has the tester's bound of 4%. A lockout that another setting follows is released a minute early, so that its override is not refused.
 
+A second reader confirmed that cause. With every simulated order 0, 15, 45, 60 and 90 s early, the saving was off by +42, +22, -17, -24 and -56 m3, at a spill of 2,934 without control; with 30 s it was within 0.5%.
+A constant would fit only that city, since the delay grows with a site's hops. So it stays open: `test_orders_in_rain_leave_the_simulated_saving_within_half_a_percent`.
+
 **Test.** `test_simulated_controllers_get_the_recorded_overrides`. Before the fix it gave savings of 2,028 m3 for 611, and -2,466 for 0.

@@ -704,6 +704,27 @@ TEST_P(PeerCopyTest, APartitionFromThePeerAndAGatewayIsMissingHistoryUntilTheLev
   EXPECT_FALSE(is_missing_history(1));
 }
 
+TEST_P(PeerCopyTest, ARestartInAPartitionIsMissingHistoryUntilTheLevelsAreCopied) {
+  start_with_levels(100);
+  run_ticks(6);
+  loss = 1;
+  run_ticks(30);
+  send_level(0, 1);
+  for (int boot = 0; boot < 2; ++boot) {
+    start_historian(1);
+    for (int tick = 0; tick < 30; ++tick) {
+      run_ticks(1);
+      ASSERT_TRUE(query_store(1, "SELECT is_catching_up FROM heartbeat") != 0 || is_missing_history(1))
+          << tick;
+    }
+  }
+  ASSERT_FALSE(has_level(1, 1));
+  loss = 0;
+  run_ticks(4);
+  EXPECT_TRUE(has_level(1, 1));
+  EXPECT_FALSE(is_missing_history(1));
+}
+
 TEST_P(PeerCopyTest, APeerThatHasCaughtUpStandsForADeadThirdHistorian) {
   historians.resize(3);
   start_with_levels(1000);
