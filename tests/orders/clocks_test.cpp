@@ -75,6 +75,26 @@ TEST_F(OrderClocks, ABootWithAClockThatIsAheadShortensNoOverride) {
   EXPECT_EQ(read_orders().at(0).expires_at_ms, expected_ms);
 }
 
+TEST_F(OrderClocks, APeersOverrideIsListedFromItsFirstReportAtAClockThatIsAhead) {
+  network.loss = 0;
+  network.peer_indices = {1};
+  step_historian_clock(7'200'000, false);
+  network.run_for(900);
+  const ReceivedOrder received{
+      {.id = 7, .site = kTarget, .action = OrderAction::kOverride, .duration_ms = 3'600'000},
+      network.now_ms + 3'600'000};
+  target.log->append(make_order_record(network.now_ms, received));
+  network.run_for(300);
+  // The report arrives long before the site's next status.
+  network.alter_packet = [](SiteIndex sender, std::vector<uint8_t>& bytes) {
+    bytes.resize(sender == kTarget && bytes[0] == kReportFrameTag ? 0 : bytes.size());
+  };
+  network.run_for(60);
+  target.execute_order(received);
+  ASSERT_TRUE(run_until([&] { return !read_orders().empty() && read_orders()[0].acknowledged_ms; }));
+  EXPECT_NEAR(read_orders()[0].expires_at_ms, received.expires_at_ms + 7'200'000, 45'000);
+}
+
 TEST_F(OrderClocks, APendingOverrideOutlastsAClockStepDuringTheHistoriansDowntime) {
   target.stop();
   const int64_t expected_ms = network.now_ms + 3'600'000;

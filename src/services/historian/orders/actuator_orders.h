@@ -48,6 +48,8 @@ struct DueOrder {
 
 struct ActuatorOrders : OrderIndex {
   std::optional<OrderReport> report;  // With the largest key.
+  // The last kOrderState record with an override's remaining time, which the store may not have written yet.
+  std::optional<Record> override_report;
   OrderOutcomes outcomes;
   RecordKey last_applied_key;  // A `report` before it lacks the PLC's last order.
   // An override is sent with one version only, so it waits until the earlier orders have their outcomes. This

@@ -212,6 +212,9 @@ void OrderQueue::handle_received_record(int64_t now_ms, SiteIndex site, const Re
                                                                   record.kind == RecordKind::kOrderState));
   }
   if (record.kind == RecordKind::kOrderState && has_actuator(site, record.asset)) {
+    if (record.value > 0) {
+      actuators_[actuator].override_report = record;
+    }
     // A restart may separate the records of one report, so each acknowledges its own order.
     if (const std::optional<OrderStatePart> part = parse_order_state_record(record); part && part->id != 0) {
       if (part->is_locked_out) {

@@ -303,21 +303,23 @@ void OrderQueue::adopt_override_end(ActuatorId actuator) {
     return;
   }
   const RecordKey key = entry.report->key;
-  for (const RecordRow& row :
-       database_.get_records().read_rows_after(actuator.site, {key.epoch, key.sequence - 1}, 1)) {
-    const Record& record = row.stored.record;
-    if (row.is_damaged() || record.key != key || record.kind != RecordKind::kOrderState ||
-        !(record.value > 0 && record.value <= 2 * (kMaxOverrideMs / 1000.0F))) {
-      return;
-    }
-    StoredOrder& order = found->second;
-    const int64_t step_ms =
-        record.time_ms + std::llround(1000.0 * record.value) - clock->second.lead_ms - order.expires_at_ms;
-    if (std::abs(step_ms) > kMaxLeadErrorMs) {
-      order.submitted_ms += step_ms;
-      order.expires_at_ms += step_ms;
-      save_order(order);
-    }
+  std::optional<Record> record = entry.override_report;
+  if (!record || record->key != key) {
+    const std::vector rows =
+        database_.get_records().read_rows_after(actuator.site, {key.epoch, key.sequence - 1}, 1);
+    record = rows.empty() || rows[0].is_damaged() ? std::nullopt : std::optional(rows[0].stored.record);
+  }
+  if (!record || record->key != key || record->kind != RecordKind::kOrderState ||
+      !(record->value > 0 && record->value <= 2 * (kMaxOverrideMs / 1000.0F))) {
+    return;
+  }
+  StoredOrder& order = found->second;
+  const int64_t step_ms =
+      record->time_ms + std::llround(1000.0 * record->value) - clock->second.lead_ms - order.expires_at_ms;
+  if (std::abs(step_ms) > kMaxLeadErrorMs) {
+    order.submitted_ms += step_ms;
+    order.expires_at_ms += step_ms;
+    save_order(order);
   }
 }
 
