@@ -140,6 +140,15 @@ def test_a_lost_connection_is_explained_and_leaves_no_receipt(page, server, prox
     assert page.read_text("#order-result") == ""
 
 
+@pytest.mark.parametrize("status", [401, 421])
+def test_another_servers_refusal_of_a_repeated_order_warns_that_it_may_act(page, server, status):
+    server.proxy_status = status
+    page.open(server.url)
+    page.search_asset(SITE_NAME)
+    review_order(page, "lockout")
+    assert "may or may not have stored" in confirm_dialog(page, "crew", "key")
+
+
 def test_a_lockout_can_be_given_while_the_store_cannot_be_read(page, server):
     server.state |= {"phase": "waiting", "sites": [], "spills": [], "rain_gauges": [], "orders": [],
                      "alarms": []}

@@ -8,6 +8,8 @@ const WRITE_TIMEOUT_S = 60;
 const MISDIRECTED_STATUS = 421;
 /** A proxy has had no answer from the server. */
 const GATEWAY_STATUSES = [502, 504];
+/** A browser repeats a request whose connection fails, and another server may then give one of these. */
+const OTHER_SERVER_STATUSES = [401, MISDIRECTED_STATUS, 429, 503];
 const MAX_ATTEMPT_COUNT = 20;
 const CONNECTION_ADVICE = "Check the network, and that stormmesh watch is running.";
 
@@ -40,6 +42,12 @@ async function sendRequest<Result>(
     if (response.status >= 500 && (GATEWAY_STATUSES.includes(response.status) || /^\s*(<|$)/.test(text))) {
       throw new Error(
         `The dashboard's server cannot be reached: a proxy answered with status ${response.status}. ${advice}`,
+      );
+    }
+    if (path === "api/orders" && OTHER_SERVER_STATUSES.includes(response.status)) {
+      throw new Error(
+        `Not confirmed: ${text.replace(/^(order )?refused: /, "").trim()}. ` +
+          "If a server has just failed, it may or may not have stored this, so check the list of orders.",
       );
     }
     const message = `${text.charAt(0).toUpperCase()}${text.slice(1).trim()}.`;
