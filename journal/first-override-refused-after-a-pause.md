@@ -36,3 +36,6 @@ Binding no override to version 0 would remove the doubt. It costs a round trip, 
 **Tests.** `OrderOutcomeTest.AFirstOverrideSurvivesAPauseAtAPlcThatHasHadNoCommand`, `.AFirstOverrideSurvivesARestartBetweenTheRecordOfItsCommandAndThePlc` and `.AFirstOverrideIsNotRepeatedAtANewPlcByANewDisk`.
 
 **Cost.** One pass over the boot's records after such a gap. A first override that waits for a site with a new disk is refused if the PLC has never had a command, since that PLC looks new; so is one whose own command is lost at such a PLC just before a gap.
+
+The PLC's boot counter cannot remove the first case. A program that is loaded again may keep it, as in `.AFirstOverrideIsNotRepeatedAtANewPlcByANewDisk`. That test and the expected failure then give the site the same empty log, version 0, key 0 and counter, and need opposite results.
+The historian cannot tell either, since the lost disk may have held the only record of the execution.

@@ -10,6 +10,15 @@ A closed connection cannot be told from one whose client has only shut its sendi
 We tried sending it for one second first. The next tester then showed that a paused `watch` resumes and replaces a later, acknowledged override with the abandoned one (ZR1), which is worse than a truthful error, so we undid that.
 A lockout or a release does get that second, and a durable order is awaited to the end. Sending a lockout to the end would be the safe direction, but it could latch after its own acknowledged release.
 
+**Why YO5 stays.** Both clients send the same FIN. Only a write can tell them apart, such as `100 Continue`, which a closed socket answers with a reset. We measured the server's socket 0.5 s after one:
+
+| client | direct | through a TCP relay that passes half-closes on |
+| --- | --- | --- |
+| half-closed | acknowledged | acknowledged |
+| closed | reset | acknowledged |
+
+So behind a tunnel or a TCP balancer, the probe would bring ZR1 back. `test_a_client_that_closes_only_its_sending_side_gives_an_override` is the expected failure.
+
 **Not covered.** A client that vanishes without closing, as in a network cut.
 
 **Test.** `test_an_order_whose_client_has_closed_is_not_stored_later`. On the old programs its request gets no answer. The tester's script passes.

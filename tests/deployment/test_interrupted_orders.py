@@ -49,3 +49,17 @@ def test_a_client_that_closes_only_its_sending_side_can_give_a_lockout_but_no_ov
         wait_until(lambda: post_order_and_close(url, token, lockout).startswith("HTTP/1.1 200"))
         override = {"asset": "G_R2", "action": "override", "setting": 0.1, "duration_s": 86_400}
         assert "the client has closed its connection" in post_order_and_close(url, token, override)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="README.md, Known issues")
+def test_a_client_that_closes_only_its_sending_side_gives_an_override(running_pilot):
+    """A fix must replace the check of the override above with one of a client that has closed both sides."""
+    pilot = running_pilot
+    add_accounts(pilot.deployment, alice="operator")
+    token = run_command("token", "add", pilot.deployment, "alice", "script").strip()
+    override = {"asset": "G_R2", "action": "override", "setting": 0.1, "duration_s": 86_400}
+    with start_watch(pilot.deployment) as url:
+        response = post_order_and_close(url, token, override)
+    if "the client has closed its connection" in response:
+        pytest.fail(response)
+    assert response.startswith("HTTP/1.1 200")
