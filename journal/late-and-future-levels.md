@@ -19,3 +19,12 @@ A level that arrived over 30 minutes after its date was never copied, nor was an
 The tester's script then had 137 of 137 levels.
 
 **Cost.** Schema 8. A summary has 25 more bytes. A backlog that is older than 30 minutes makes the peers read its period again, at most once for each 30 minutes of its length or its age.
+
+## A level that arrives out of order has one copy for 30 minutes
+
+**Found by** a tester of the operator's tools, once in four runs: two levels that only one historian had were lost with its store after 10 minutes.
+It is reproduced by `PeerCopyTest.KnownBugALevelThatArrivesOutOfOrderIsCopiedAfterHalfAnHour`.
+
+**Cause.** The cursor that follows the present has passed such a level, and the other one follows the horizon. It needs two faults, since the gateways send each status to every historian.
+
+**Not fixed,** and no change was tried. Rewinding the first cursor would only shorten the time, and would read every level of a storm once more for each rewind. Numbering the levels by arrival needs a change of the schema.

@@ -555,6 +555,21 @@ TEST_P(PeerCopyTest, ALevelIsCopiedHoweverLateItArrives) {
   EXPECT_EQ(query_store(1, "SELECT count(*) FROM level_rows"), 1003);
 }
 
+// Until then it has one copy, and no alarm says so.
+TEST_P(PeerCopyTest, KnownBugALevelThatArrivesOutOfOrderIsCopiedAfterHalfAnHour) {
+  now_ms = 20'000'000;
+  start_with_levels(1000);
+  run_ticks(6);
+  ASSERT_TRUE(has_level(1, 300));
+  send_level(0, 1, 120'000);
+  now_ms += 600'000;
+  run_ticks(6);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_level(1, 1) || is_missing_history(1)), "has_level");
+  now_ms += 1'260'000;
+  run_ticks(12);
+  EXPECT_TRUE(has_level(1, 1));
+}
+
 TEST_P(PeerCopyTest, ALevelIsCopiedWhateverThePeersClockShows) {
   now_ms = 20'000'000;
   start_with_levels(1000);
