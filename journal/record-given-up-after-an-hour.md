@@ -24,5 +24,8 @@ So an older disk reads as having none, and nothing needs a migration.
 
 **Tests.** `GapAcrossBoots.ARecordThatHasBecomeAGapArrivesOnceItIsReadable` was seen to fail without the fix. `BadSector.ABootResendsNothingOnceTheRingHasLappedARecordThatBecameAGap` guards the stale entry.
 
-**Left open.** There is one cursor. A second range is not sent if it is given up while the first is still unreadable, or if a boot had to skip slots at the ring's end within the last lap:
+**A regression,** found by a tester of this fix (BS1): a restored range that stayed unreadable kept the cursor, so a later gap was never sent, although a reboot used to free it.
+A new range now replaces a restored one. `BadSector.AGapFromBeforeARebootDoesNotKeepALaterOne` was seen to fail before.
+
+**Left open.** There is one cursor, so of two ranges that are unreadable at once only one is sent. A boot that skips slots at the ring's end takes it too:
 `BadSector.KnownBugASecondGapStaysWhileTheFirstIsUnreadable`.

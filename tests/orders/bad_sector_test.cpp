@@ -20,6 +20,10 @@ class BadSector : public OrderFixture {
     while (target.log->get_last_key().sequence < kCapacity + 100) {
       network.run_for(600);
     }
+    log_ten_unsent_records();
+  }
+
+  void log_ten_unsent_records() {
     target.is_cut_off = true;
     network.run_for(30);
     target.command_probability = 0;
@@ -190,6 +194,24 @@ TEST_F(BadSector, ABootResendsNothingOnceTheRingHasLappedARecordThatBecameAGap) 
   expect_log_after(1800);
   EXPECT_FALSE(target.log->has_hidden_slots());
   expect_complete_log();
+}
+
+TEST_F(BadSector, AGapFromBeforeARebootDoesNotKeepALaterOne) {
+  log_unsent_records();
+  target.disk.second_unreadable_offset = get_record_offset(target.log->get_last_key().sequence - 5);
+  expect_log_after(2 * 3600);
+  const uint32_t first_epoch_record_count = target.log->get_last_key().sequence;
+  target.boot();
+  expect_log_after(1800);
+  ASSERT_TRUE(target.log->has_hidden_slots());
+  log_ten_unsent_records();
+  const uint32_t index = first_epoch_record_count + target.log->get_last_key().sequence - 5;
+  target.disk.unreadable_offset = get_record_offset(index);
+  expect_log_after(2 * 3600);
+  ASSERT_EQ(network.read_records(kTarget).at(index - 1).record.kind, RecordKind::kGap);
+  target.disk.unreadable_offset = UINT64_MAX;
+  expect_log_after(1800);
+  EXPECT_EQ(network.read_records(kTarget).at(index - 1).record.kind, RecordKind::kMode);
 }
 
 TEST_F(BadSector, KnownBugASecondGapStaysWhileTheFirstIsUnreadable) {

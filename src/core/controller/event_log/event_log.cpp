@@ -160,13 +160,16 @@ bool EventLog::find_end(RecordKey acknowledged_key) {
 void EventLog::note_hidden_slots(uint64_t boot_position, RecordKey boot_key, RecordKey named_key) {
   ring_.hidden = {boot_position - std::min(kMaxDamagedSlotCount, ring_.capacity / 2), named_key};
   ring_.hidden_end = {boot_position + 1, boot_key};
+  ring_.has_restored_range = false;
 }
 
 // The next commit syncs the entry.
 void EventLog::hide_slots(const LogCursor& start, const LogCursor& end) {
-  if (has_hidden_slots()) {
+  // Slots that a reboot has not made readable may never be.
+  if (has_hidden_slots() && !ring_.has_restored_range) {
     return;
   }
+  ring_.has_restored_range = false;
   ring_.hidden = start;
   ring_.hidden_end = end;
   HiddenRangeEntry entry;
@@ -184,6 +187,7 @@ void EventLog::restore_hidden_slots() {
     WireReader reader{std::span(entry).subspan<kChecksumSize>()};
     ring_.hidden = find_cursor_after(reader.read<RecordKey>());
     ring_.hidden_end = find_cursor_after(reader.read<RecordKey>());
+    ring_.has_restored_range = true;
   }
 }
 

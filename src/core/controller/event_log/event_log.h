@@ -112,7 +112,7 @@ class EventLog {
   std::optional<Record> read_hidden_record(LogCursor& cursor) const;
   LogCursor& get_hidden_cursor() { return ring_.hidden; }
   // Makes them give the records after `start` and before the key of `end`, unless they have others to give.
-  // Each later boot gives them again, until the ring has lapped them.
+  // Each later boot gives them again, until the ring has lapped them or its own call replaces them.
   void hide_slots(const LogCursor& start, const LogCursor& end);
   // Notes that the next hop has reported the records before `cursor` committed, so that a reboot does not
   // upload them again. A relay may lie, so this frees nothing.
@@ -156,8 +156,9 @@ class EventLog {
     KeyCheckpoint released_checkpoint{0};
     KeyCheckpoint acknowledged_checkpoint{1};
     uint8_t failed_scan_count = 0;
-    bool lacks_checkpoint : 1 = false;   // One was unreadable, and no receipt has replaced it.
-    bool has_skipped_slots : 1 = false;  // This boot's records follow unreadable slots.
+    bool lacks_checkpoint : 1 = false;    // One was unreadable, and no receipt has replaced it.
+    bool has_skipped_slots : 1 = false;   // This boot's records follow unreadable slots.
+    bool has_restored_range : 1 = false;  // `hidden` is from an earlier boot's hide_slots.
     std::array<uint8_t, kMaxGroupCount * kLogSlotSize> buffer;
   };
 
