@@ -81,7 +81,7 @@ A developer who wrote none of these changes read each, at aaf836dc.
 
 ## WC1 to WC25, read again
 
-Each row of [bug-status.md](bug-status.md) was compared with the code at aaf836dc. They agree, but for these.
+The rows of [bug-status.md](bug-status.md) were compared with the code at aaf836dc; WC5, WC6, WC15 to WC19 and WC22 to WC25 only by spot checks. They agree, but for these.
 
 | id | state |
 | --- | --- |
