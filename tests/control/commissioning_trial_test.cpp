@@ -533,7 +533,10 @@ TEST(CommissioningTrial, AnOutageAtTheModelsStartLowersNoShare) {
   };
   const uint32_t expected_mlps = compute_share_mlps(make_outage("TIME > 1"));
   for (const std::string& rules :
-       {make_outage("TIME < 1"), make_outage("CLOCKTIME < 13:00"), make_outage("DATE < 02/02/2020"),
+       {make_outage("TIME < 1"), make_outage("CLOCKTIME < 11:50"), make_outage("DATE < 02/02/2020"),
+        // A second rule divides the rest of the day into states of under 8 h.
+        make_outage("CLOCKTIME < 1:00") +
+            make_rule("Day", "CLOCKTIME >= 8:30\nAND SIMULATION CLOCKTIME < 16:15", "1"),
         make_rule("Start", "TIME = 0", "0.5") + make_rule("End", "TIME = 1", "1"),
         make_rule("Schedule", "TIME > 0", "TIMESERIES Schedule")}) {
     EXPECT_GE(compute_share_mlps(rules), expected_mlps) << rules;
@@ -555,15 +558,12 @@ TEST(CommissioningTrial, AShortScheduledBoostRaisesNoShare) {
         .share_mlps;
   };
   const uint32_t expected_mlps = compute_share_mlps("TIME > 0", "0.5");
-  for (const char* condition : {"CLOCKTIME >= 23:00\nAND SIMULATION CLOCKTIME < 23:10", "CLOCKTIME >= 23:30",
-                                "TIME > 1\nAND SIMULATION TIME < 25"}) {
+  for (const char* condition :
+       {"CLOCKTIME >= 23:00\nAND SIMULATION CLOCKTIME < 23:10", "CLOCKTIME >= 23:30",
+        "TIME > 1\nAND SIMULATION TIME < 25", "CLOCKTIME >= 15:00\nAND SIMULATION CLOCKTIME < 23:00",
+        "CLOCKTIME >= 12:00", "CLOCKTIME >= 0:05\nAND SIMULATION CLOCKTIME < 0:15"}) {
     EXPECT_EQ(compute_share_mlps(condition, "1"), expected_mlps) << condition;
   }
-  // A known issue: it has the form of a daily outage of 16 h.
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_EQ(compute_share_mlps("CLOCKTIME >= 15:00\nAND SIMULATION CLOCKTIME < 23:00", "1"),
-                expected_mlps),
-      "expected_mlps");
 }
 
 TEST(OutletGauge, DetectsNoDriftWhereWaterStandsInDryWeather) {

@@ -16,8 +16,9 @@ constexpr double kDayS = 86'400;
 constexpr double kHorizonS = 7 * kDayS;
 // Each state costs one trial run.
 constexpr size_t kMaxStateCount = 4;
-// A state that lasts under a third of the schedule's period, such as a flush, is not the network's capacity.
-constexpr double kMinPeriodFraction = 1.0 / 3;
+// A daily boost is a daily outage of the remaining hours, so the greater part of the day decides.
+constexpr double kMinDailyDurationS = kDayS / 2 + 1;
+constexpr double kMinDurationS = kHorizonS / 3;
 // The clock of a state is this soon after its event, since only the first day's clock times are events.
 constexpr int64_t kMaxOffsetMs = 600'000;
 
@@ -69,28 +70,35 @@ bool is_schedule_daily(const Model& model) {
 
 }  // namespace
 
-std::vector<std::vector<int64_t>> list_schedule_states(const Model& model) {
+int64_t get_min_capacity_duration_ms(const Model& model) {
+  return std::llround(1000 * (is_schedule_daily(model) ? kMinDailyDurationS : kMinDurationS));
+}
+
+std::vector<ScheduleState> list_schedule_states(const Model& model) {
   const std::vector<int64_t> times_ms = list_event_times_ms(model);
   // A state lasts from the event with its index until the next. State 0 is that of the model's start.
   std::vector<size_t> indices(times_ms.size() - 2);
   std::iota(indices.begin(), indices.end(), 1);
   const auto get_duration_ms = [&](size_t index) { return times_ms[index + 1] - times_ms[index]; };
-  const int64_t min_duration_ms =
-      std::llround(1000 * kMinPeriodFraction * (is_schedule_daily(model) ? kDayS : kHorizonS));
-  std::erase_if(indices, [&](size_t index) { return get_duration_ms(index) < min_duration_ms; });
   std::ranges::stable_sort(indices, std::greater(), get_duration_ms);
   indices.resize(std::min(indices.size(), kMaxStateCount));
   std::ranges::sort(indices);
 
-  std::vector<std::vector<int64_t>> states;
+  std::vector<ScheduleState> states;
+  int64_t total_ms = 0;
   for (const size_t last_index : indices) {
-    std::vector<int64_t>& clocks_ms = states.emplace_back();
+    ScheduleState& state = states.emplace_back();
+    state.duration_ms = get_duration_ms(last_index);
+    total_ms += state.duration_ms;
     for (size_t index = 0; index <= last_index; ++index) {
-      const int64_t offset_ms = std::min(get_duration_ms(index) / 2, kMaxOffsetMs);
-      clocks_ms.insert(clocks_ms.end(), {times_ms[index], times_ms[index] + offset_ms});
+      // The second day begins at the clock time of state 0, which may be shorter than kMaxOffsetMs.
+      const size_t first_day_index = times_ms[index] == std::llround(1000 * kDayS) ? 0 : index;
+      const int64_t offset_ms =
+          std::min({get_duration_ms(index) / 2, get_duration_ms(first_day_index) / 2, kMaxOffsetMs});
+      state.rule_clocks_ms.insert(state.rule_clocks_ms.end(), {times_ms[index], times_ms[index] + offset_ms});
     }
   }
-  return states;
+  return total_ms < get_min_capacity_duration_ms(model) ? std::vector<ScheduleState>() : states;
 }
 
 }  // namespace stormmesh

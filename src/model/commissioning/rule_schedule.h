@@ -8,9 +8,17 @@
 
 namespace stormmesh {
 
+struct ScheduleState {
+  std::vector<int64_t> rule_clocks_ms;  // As in NativeOptions.
+  int64_t duration_ms = 0;
+};
+
 // The longest-lasting states that follow a scheduled event of the model's first week, in the order of time.
-// Each lasts a third of that week, or of a day if a rule reads the clock time, and is given as
-// NativeOptions::rule_clocks_ms. Empty for a model without such events.
-std::vector<std::vector<int64_t>> list_schedule_states(const Model& model);
+// Empty if together they last under get_min_capacity_duration_ms.
+std::vector<ScheduleState> list_schedule_states(const Model& model);
+
+// A treated flow that the schedule allows for a shorter total time is a boost, and not the network's
+// capacity.
+int64_t get_min_capacity_duration_ms(const Model& model);
 
 }  // namespace stormmesh
