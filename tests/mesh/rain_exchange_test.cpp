@@ -104,6 +104,30 @@ TEST_F(RainExchangeTest, P1ADeadGaugeOrRelayEndsTheLevelEverywhere) {
   EXPECT_LE(measure_delay_ms(kFarGate, kUnknownRain), 180'000);
 }
 
+// The audit allows a revocation 45 s and 8 s for each hop. The gauge's last level lasts 58 s more.
+TEST(RainExchange, P1TheEndOfAGaugeCrossesThirtyLossyHopsAsFastAsARevocation) {
+  constexpr size_t kNearGate = 1;
+  constexpr size_t kDeepGauge = 30;
+  std::vector<TestSite> sites{{}, {.parent = kInlet, .share_mlps = 1000}};
+  for (size_t site = 2; site <= kDeepGauge; ++site) {
+    sites.push_back({.parent = static_cast<SiteIndex>(site == 2 ? kInlet : site - 1),
+                     .role = site == kDeepGauge ? SiteRole::kHolder : SiteRole::kRelay,
+                     .share_mlps = 1000});
+  }
+  TestTree tree(sites);
+  tree.add_rain_gauge(kDeepGauge, kZone, convert_to_rain_level(30));
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    TestNetwork network(tree, seed, {.loss = 0.3});
+    const auto get_level = [&] { return network.get_site(kNearGate).view.rain.get_level(kZone); };
+    network.get_site(kDeepGauge).publication.rain_level = kRecentRain;
+    network.run_for(900'000);
+    ASSERT_EQ(get_level(), kRecentRain) << "seed " << seed;
+    network.get_site(kDeepGauge).publication.rain_level = kUnknownRain;
+    network.run_for(58'000 + 45'000 + 8'000 * kDeepGauge);
+    EXPECT_EQ(get_level(), kUnknownRain) << "seed " << seed;
+  }
+}
+
 TEST_F(RainExchangeTest, AnIslandKeepsItsOwnGauge) {
   network->kill(kInlet);
   network->run_for(600'000);

@@ -102,6 +102,17 @@ TEST_F(WakeExchangeTest, ALastingCauseKeepsADeepSewerAwake) {
   }
 }
 
+TEST_F(WakeExchangeTest, ALastingCauseKeepsASiteAwakeBehindNinetyLossyHops) {
+  tree.emplace(make_two_branches(44, 100'000));
+  start_at_rest(1, kLossyChannel);
+  set_cause(tree->get_size() - 1, true);
+  network->run_for(15 * kMinuteMs);
+  for (int minute = 0; minute < 120; ++minute) {
+    network->run_for(kMinuteMs);
+    ASSERT_EQ(count_resting_sites(), 0) << "minute " << minute;
+  }
+}
+
 // Its waiver outlasts the time for which a boot keeps the mesh awake, and `apply` waits for its recovery.
 TEST_F(WakeExchangeTest, AnOverflowInADeepSewerRecoversFromARebootBeforeItRests) {
   tree.emplace(make_two_branches(45, 100'000, SiteRole::kOverflow));

@@ -57,21 +57,25 @@ class RainExchange {
 
   // When the parent is to get the next map of the subtree.
   Instant get_due() const { return timer_.get_due(); }
-  // An empty map is sent once, and ends the repeats.
   RainMap take_subtree_map(Instant now) {
     const RainMap map = make_subtree_map(now);
     timer_.restart(now);
-    if (map.is_empty()) {
+    empty_map_count_ = map.is_empty() ? empty_map_count_ + 1 : 0;
+    if (empty_map_count_ >= kMaxEmptyMapCount) {
+      empty_map_count_ = 0;
       timer_.stop();
     }
     return map;
   }
 
  private:
-  // A rise is repeated quickly, and a steady map often enough to outlast bursts of loss.
+  // A rise or an end is repeated quickly, and a steady map often enough to outlast bursts of loss.
   static constexpr DownstreamStateIntervals kIntervals{.forward_gap = ShortDuration(1'000),
                                                        .first_repeat = ShortDuration(1'500),
                                                        .max_repeat = ShortDuration(10'000)};
+
+  // The parent keeps the last levels for 58 s if all of these are lost. They end the repeats.
+  static constexpr uint8_t kMaxEmptyMapCount = 5;
 
   // A site keeps each branch's last map. With more branches than this it keeps, for each period, the highest
   // levels of all of them. A level then takes up to a minute to fall.
@@ -101,8 +105,12 @@ class RainExchange {
   }
 
   bool accept_subtree_map(Instant now, Instant built_at, const RainMap& map, Source& source) {
+    const RainMap previous = source.map;
     const bool has_risen = accept_map(built_at, map, source);
-    schedule_subtree_map(now, map, has_risen);
+    // A gauge that has ended vouches for permits until its level has ended at every hop.
+    const bool has_lost_zone =
+        source.map != previous && (previous.find_known_zones() & ~source.map.find_known_zones()) != 0;
+    schedule_subtree_map(now, map, has_risen || has_lost_zone);
     return has_risen;
   }
 
@@ -123,8 +131,8 @@ class RainExchange {
     return has_risen;
   }
 
-  void schedule_subtree_map(Instant now, const RainMap& map, bool has_risen) {
-    if (has_parent_ && (has_risen || (get_due() == Instant::max() && !map.is_empty()))) {
+  void schedule_subtree_map(Instant now, const RainMap& map, bool is_urgent) {
+    if (has_parent_ && (is_urgent || (get_due() == Instant::max() && !map.is_empty()))) {
       timer_.start_wave(now);
     }
   }
@@ -146,6 +154,7 @@ class RainExchange {
   Source* branches_ = nullptr;
   uint32_t branch_mask_ = 0;  // A bit for the neighbour of each.
   uint8_t branch_count_ = 0;
+  uint8_t empty_map_count_ = 0;  // Sent in a row.
   uint8_t zone_;
   RainLevel urgent_level_;
   bool has_parent_;

@@ -14,6 +14,9 @@ constexpr Duration kTolerance{30'000};
 constexpr ShortDuration kFirstWakeRepeat{1'500};
 constexpr ShortDuration kFirstRenewalRepeat{15'000};
 constexpr ShortDuration kMaxRepeat{30'000};
+// A renewal that has travelled for this part of the rest delay goes on as fast as a wake, so that it reaches
+// the end of a deep sewer before that rests.
+constexpr int kSlowRenewalDivisor = 6;
 
 // Other sites only pass a cause of their own, or of their branches, on to the parent.
 bool needs_rest_time(const SiteConfig& config) {
@@ -45,7 +48,8 @@ void WakeExchange::postpone_rest(Instant now) {
 }
 
 void WakeExchange::adopt_rest_time(Instant now, Instant rest_time, uint32_t uninformed_mask) {
-  repeat_ = rest_time_ <= now ? kFirstWakeRepeat : std::min(repeat_, kFirstRenewalRepeat);
+  const bool is_late = now + get_max_wake_time() - rest_time > delay_ / kSlowRenewalDivisor;
+  repeat_ = rest_time_ <= now || is_late ? kFirstWakeRepeat : std::min(repeat_, kFirstRenewalRepeat);
   rest_time_ = rest_time;
   pending_mask_ = uninformed_mask;
   if (pending_mask_ != 0) {
