@@ -9,7 +9,7 @@ namespace {
 
 using KnownBugTest = StationTest;
 
-// A gauge that has failed at zero gives the same readings.
+// Without a level switch, a gauge that has failed at zero gives the same readings.
 TEST_F(KnownBugTest, AConstantZeroIsSuspectInAnEmptyWell) {
   create_station();
   plc->level_m = 0;

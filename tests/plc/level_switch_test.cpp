@@ -39,6 +39,33 @@ TEST_F(LevelSwitchTest, ALevelThatReadsHighIsSuspectForAnHourAfterTheCutOut) {
   EXPECT_TRUE(run_until(2min, [&] { return plc->pumps[0].is_driven; }));
 }
 
+TEST_F(LevelSwitchTest, AConstantZeroIsSuspectOnlyOnceTheCutOutEnds) {
+  plc->level_m = 0;
+  plc->frozen_level_m = 0;
+  boot_controller();
+  run_for(1h);
+  EXPECT_THAT(list_records(RecordKind::kAlarm), IsEmpty());
+
+  plc->level_m = 0.5F;
+  run_for(330s);
+  EXPECT_THAT(list_alarm_changes(AlarmCode::kSuspectSensor), ElementsAre(1));
+  plc->level_m = 0;
+  run_for(600s);
+  EXPECT_THAT(list_alarm_changes(AlarmCode::kSuspectSensor), ElementsAre(1));
+}
+
+TEST_F(LevelSwitchTest, AConstantZeroIsSuspectInAWellThatCyclesAroundItsCutOut) {
+  plc->frozen_level_m = 0;
+  boot_controller();
+  for (int cycle = 0; cycle < 6; ++cycle) {
+    plc->level_m = 0.3F;
+    run_for(30s);
+    plc->level_m = 0.2F;
+    run_for(30s);
+  }
+  EXPECT_THAT(list_alarm_changes(AlarmCode::kSuspectSensor), ElementsAre(1));
+}
+
 TEST_F(LevelSwitchTest, APumpDoesNotStartAgainstItsCutOutOnAReadingWithinTheTolerance) {
   plc->level_m = 0.2F;
   plc->level_error_m = 0.15F;

@@ -79,6 +79,15 @@ class SensorMonitor {
     }
   }
 
+  // After check_reading. A pump's dry-run cut-out shows that its well is empty, so zeros do not count as
+  // repeats while it has been active since the first of them.
+  void record_cut_out(bool is_active) {
+    is_zero_unconfirmed_ = previous_m_ == 0 && (!is_active || (is_zero_unconfirmed_ && repeat_count_ > 0));
+    if (previous_m_ == 0 && !is_zero_unconfirmed_ && !is_stuck()) {
+      repeat_count_ = std::min<uint32_t>(repeat_count_, 1);
+    }
+  }
+
   bool is_in_range(float depth_m) const { return depth_m >= -max_step_m_ && depth_m <= max_reading_m_; }
 
   ReadingFault get_fault() const {
@@ -142,6 +151,7 @@ class SensorMonitor {
   bool can_detect_stuck_;
   bool has_dropped_to_zero_ = false;
   bool is_jumping_ = false;
+  bool is_zero_unconfirmed_ = false;
 };
 
 }  // namespace stormmesh
