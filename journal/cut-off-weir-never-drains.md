@@ -1,6 +1,6 @@
 # Behind a dead controller, a movable weir never drained (YK5)
 
-**Status.** Fixed, by taking back a part of [PF4's fix](open-gate-before-a-storm.md).
+**Status.** Fixed, by taking back a part of [PF4's fix](open-gate-before-a-storm.md). [A later rule](wide-weirs-kept-tanks-full.md) has replaced the one below.
 
 **Found by** a tester of that fix. Two tanks with weirs 2 m wide hold a shower, and the inlet's controller stays down. With 3 L/s of dry-weather inflow, each rose from 0.9 to 3.2 m in six days.
 
@@ -24,6 +24,3 @@ and an exact rating, under which 2 m of width would still leave about 5 L/s of t
 **Cost.** Such a weir can again exceed its share if its gauge reads low: `KnownBugP4HoldsAtACutOffWideWeirWhoseGaugeReadsLow`. A tank that fills with sewage at a true gauge is the worse fault.
 
 **Test.** `test_a_weir_drains_behind_a_dead_controller`; its three cases from the table's first rows were seen to fail without the fix. The tester's script passes.
-
-**Open.** Four such tanks keep 1.4 m with every controller alive, and did so before PF4's fix too: `test_many_wide_weirs_drain_into_a_small_plant`. That cause was not traced; the rating's first interval is the lead.
-Three tanks with weirs 1 m wide in an island keep 0.9 m for three days, also as before.

@@ -118,11 +118,11 @@ TEST(GateControl, ReleasesTheDemandOfItsBranchesBeforeThatWaterArrives) {
 }
 
 // Both gauges give the same readings, so the weir that passes the most that P4 allows under the low one
-// passes a third less under the true one.
+// passes over two fifths less under the true one.
 TEST(GateControl, P4HoldsAtAWeirWhoseGaugeReadsLow) {
   TestTank true_tank({make_gate(RatingKind::kWeir)});
   true_tank.depth_m = 1.5F;
-  EXPECT_GT(true_tank.run(kHourS, kShareM3s / 2).mean_outflow_m3s, 0.6 * kShareM3s);
+  EXPECT_GT(true_tank.run(kHourS, kShareM3s / 2).mean_outflow_m3s, 0.5 * kShareM3s);
   TestTank tank({make_gate(RatingKind::kWeir)}, {.offset_m = -kMaxGaugeErrorM});
   tank.depth_m = 2.5F;
   EXPECT_LT(tank.run(kHourS, kShareM3s).mean_outflow_m3s, (1 + kMeteringFraction) * kShareM3s + 0.005F);

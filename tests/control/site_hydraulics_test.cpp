@@ -19,6 +19,13 @@ TEST(TableCursor, FollowsItsTableInAnyOrderAndExtrapolatesAboveIt) {
   EXPECT_FLOAT_EQ(cursor.get_slope(), 9.75F);
 }
 
+TEST(Rating, FollowsTheWeirEquationAtASmallHead) {
+  const Rating rating = make_gate(RatingKind::kWeir).rating;
+  for (const float head_m : {0.01F, 0.05F, 0.15F}) {
+    EXPECT_NEAR(rating.compute_flow_m3s(1, head_m, 0), 1.84 * std::pow(head_m, 1.5), 1e-5) << head_m;
+  }
+}
+
 TEST(Rating, PassesNothingWhenDryOrAgainstAHigherLevel) {
   for (const RatingKind kind : {RatingKind::kSideOrifice, RatingKind::kBottomOrifice, RatingKind::kWeir}) {
     const Rating rating = make_gate(kind).rating;

@@ -8,6 +8,7 @@ from test_regression_storms import KNOWN_HARM
 
 DURATION_H = 78
 DRAINED_DEPTH_M = 0.3
+DEAD_INLET = format_fault("crash", 6 * 3600, (DURATION_H - 6) * 3600, ["Inlet"])
 
 
 def run_shower(directory: Path, tank_count: int, width_m: float, dry_flow_m3s: float, fault: str = "") -> Run:
@@ -28,14 +29,22 @@ def run_shower(directory: Path, tank_count: int, width_m: float, dry_flow_m3s: f
     return run
 
 
-@pytest.mark.parametrize("width_m, dry_flow_m3s", [(2, 0.003), (1, 0.003), (0.6, 0.003), (0.5, 0.02)])
+@pytest.mark.parametrize("width_m, dry_flow_m3s",
+                         [(2, 0.003), (2, 0.008), (1, 0.003), (0.6, 0.003), (0.5, 0.02)])
 def test_a_weir_drains_behind_a_dead_controller(tmp_path: Path, width_m: float, dry_flow_m3s: float) -> None:
-    crash = format_fault("crash", 6 * 3600, (DURATION_H - 6) * 3600, ["Inlet"])
-    assert run_shower(tmp_path, 2, width_m, dry_flow_m3s, crash).list_depths_m("T0")[-1] < DRAINED_DEPTH_M
+    run = run_shower(tmp_path, 2, width_m, dry_flow_m3s, DEAD_INLET)
+    assert run.list_depths_m("T0")[-1] < DRAINED_DEPTH_M
+
+
+@pytest.mark.parametrize("tank_count", [4, 5])
+def test_many_wide_weirs_drain_into_a_small_plant(tmp_path: Path, tank_count: int) -> None:
+    assert run_shower(tmp_path, tank_count, 2, 0.003).list_depths_m("T0")[-1] < DRAINED_DEPTH_M
 
 
 @KNOWN_HARM
-def test_many_wide_weirs_drain_into_a_small_plant(tmp_path: Path) -> None:
-    depth_m = run_shower(tmp_path, 4, 2, 0.003).list_depths_m("T0")[-1]
+@pytest.mark.parametrize("tank_count, fault", [(4, ""), (2, DEAD_INLET)], ids=["connected", "cut-off"])
+def test_a_weir_whose_gauge_reads_high_drains(tmp_path: Path, tank_count: int, fault: str) -> None:
+    offset = "[sensors]\noffset_m = [0.045, 0.045]\n"
+    depth_m = run_shower(tmp_path, tank_count, 2, 0.003, fault + offset).list_depths_m("T0")[-1]
     if depth_m > DRAINED_DEPTH_M:
         pytest.fail(f"T0 is {depth_m} m deep after {DURATION_H} h")

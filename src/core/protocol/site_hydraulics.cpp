@@ -16,6 +16,12 @@ float compute_submergence_factor(float head_m, float downstream_head_m) {
   return fourth_root * std::sqrt(fourth_root);
 }
 
+// A weir's flow grows with the head to the power of 1.5. A straight line through the table's first interval
+// would overstate it severalfold at a head of a few centimetres.
+float interpolate_weir_flow_m3s(const UniformTable& table, float head_m) {
+  return table.interpolate(head_m) * std::sqrt(std::min(1.0F, table.get_position(head_m)));
+}
+
 }  // namespace
 
 float PoolTable::interpolate(float depth_m) const {
@@ -57,7 +63,7 @@ float Rating::compute_other_flow_m3s(float setting, float head_m, float downstre
   // A side orifice whose top is above the water is a weir.
   const float opening_m = setting * height_m;
   const float free_m3s = kind == RatingKind::kWeir
-                             ? table.interpolate(head_m - rise_m)
+                             ? interpolate_weir_flow_m3s(table, head_m - rise_m)
                              : compute_orifice_flow_m3s(opening_m, head_m / 2) * head_m / opening_m;
   return free_m3s * compute_submergence_factor(head_m - rise_m, downstream_head_m - rise_m);
 }

@@ -30,7 +30,8 @@ class GateGroup {
         resolution_m_(std::max(kResolutionNoiseFactor * input.reach.config.sensor_noise_m, kMinResolutionM)),
         has_waiver_(input.plan.holding_m3s < convert_to_m3s(input.reach.config.share_mlps)),
         counts_errors_(has_waiver_ || input.plan.is_storm ||
-                       (input.state.depth_m > input.reach.config.reach.dry_depth_m && !is_drain_blocked())) {
+                       input.state.depth_m > input.reach.config.reach.dry_depth_m),
+        max_weir_factor_(compute_max_weir_factor()) {
     present_m3s_ = is_resting() ? estimate_open_flow_m3s()
                                 : sum_flows_m3s(input.state.depth_m,
                                                 [](const ActuatorReading& gate) { return gate.position; });
@@ -150,6 +151,9 @@ class GateGroup {
   static constexpr float kResolutionNoiseFactor = 2;
   static constexpr float kMinResolutionM = 0.005F;
   static constexpr int kBisectionCount = 14;
+  // As read, a cut-off weir may pass the dry-weather flow, this flow, and that of a head above the noise.
+  static constexpr float kMinDrainFlowM3s = 0.005F;
+  static constexpr float kMinDrainHeadM = 0.025F;
 
   // Above the invert of the site's node.
   float compute_tailwater_m(size_t index) const {
@@ -169,21 +173,18 @@ class GateGroup {
     return lowest_index;
   }
 
-  // Whether the worst error of its gauge would keep a weir from draining its pool. That is so where it takes
-  // over half of what the holding leaves above the dry-weather flow, and no grant can raise the holding. See
-  // journal/cut-off-weir-never-drains.md.
-  bool is_drain_blocked() const {
+  // The highest multiple of its flow as read that a weir counts for the error of its gauge, or 0 for no
+  // limit. Where no grant can raise the holding, that must back enough flow to drain the pool in dry weather.
+  // See journal/cut-off-weir-never-drains.md.
+  float compute_max_weir_factor() const {
     const ReachConfig& config = input_.reach.config.reach;
-    if (rating_.kind != RatingKind::kWeir || input_.plan.can_borrow ||
+    if (rating_.kind != RatingKind::kWeir || has_waiver_ || input_.plan.can_borrow ||
         !has_low_inflow(config, input_.state)) {
-      return false;
+      return 0;
     }
-    float error_m3s = 0;
-    visit_actuators(gates_, [&](size_t index) {
-      const Rating& rating = input_.reach.config.actuators[index].rating;
-      error_m3s += rating.kind == RatingKind::kWeir ? rating.table.interpolate(kMaxGaugeErrorM) : 0;
-    });
-    return 2 * error_m3s / (1 + kMeteringFraction / 2) > input_.plan.holding_m3s - config.dry_flow_m3s;
+    const float head_m3s =
+        rating_.compute_flow_m3s(1, rating_.crest_m + kMinDrainHeadM, -rating_.downstream_invert_m);
+    return std::max(1.0F, input_.plan.holding_m3s / (config.dry_flow_m3s + kMinDrainFlowM3s + head_m3s));
   }
 
   // Each gate has its own tailwater, and loses at least the head that both gauges' errors can hide.
@@ -205,8 +206,11 @@ class GateGroup {
       const bool counts_error = (rating.kind == RatingKind::kSideOrifice && depth_m < top_m) ||
                                 (counts_errors_ && compute_tailwater_m(index) < top_m);
       // The governor leaves half of the metering tolerance for such errors.
-      flow_m3s += std::max(compute_m3s(0),
-                           counts_error ? compute_m3s(kMaxGaugeErrorM) / (1 + kMeteringFraction / 2) : 0);
+      const float worst_m3s = counts_error ? compute_m3s(kMaxGaugeErrorM) / (1 + kMeteringFraction / 2) : 0;
+      const float read_m3s = compute_m3s(0);
+      const bool is_limited = rating.kind == RatingKind::kWeir && max_weir_factor_ > 0;
+      flow_m3s +=
+          std::max(read_m3s, is_limited ? std::min(worst_m3s, max_weir_factor_ * read_m3s) : worst_m3s);
     });
     return flow_m3s;
   }
@@ -236,9 +240,10 @@ class GateGroup {
   float tailwater_m_;
   float resolution_m_;
   bool has_waiver_;  // Another branch may hold a part of the site's share.
-  // False only outside a storm: at the dry-weather depth, where the worst errors would close gates on dry
-  // days, and with `is_drain_blocked`.
+  // False only outside a storm at the dry-weather depth, where the worst errors would close gates on dry
+  // days.
   bool counts_errors_;
+  float max_weir_factor_;
   float present_m3s_;
 };
 
