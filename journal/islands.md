@@ -86,3 +86,23 @@ A default gauge stood at the actuator with the most area of its own, which is an
 
 Any site, with or without an actuator, did no better on 46 cities. The flooding of extreme storms is unchanged (1.31%), and isolated real events save 68.1% for 69.0%.
 With 46 cities the rows of 3% and of the inlet had moved by 4 points the other way, so a sample of 20 cannot decide a target.
+
+## A small root that needs no permit (CT23)
+
+**Found by** a review: `interceptor-gates/60/5322/heavy` with unrestricted storage and a dead inlet overflowed in dry weather with most radio seeds.
+
+**Cause.** The rule that a root drains its own reach first applied only under a dry permit, so never at a root that needs none.
+
+**Fix.** It also applies there unless a gauge of the island reports rain.
+
+| such a root drains first | of 12 radio seeds, those that overflow | mean, m3 |
+| --- | --: | --: |
+| never | 10 | 73 |
+| if its gauges have been dry for hours; this island has none | 10 | 73 |
+| **unless a gauge reports rain** | 0 | 0 |
+| also in rain under 10 mm/h | 0 | 0 |
+
+**Cost.** None beyond the scatter. In `benchmarks/failures.py --seeds 5001-5023`, the saving that is kept goes from 98.5 to 97.7% with a dead inlet, from 93.4 to 93.8% with a dead relay, and from 85.0 to 85.6% with 10% dead.
+In 35 other cities with a dead inlet and unrestricted storage, neither law did harm. With either, one or two seeds of 5322 flood up to 4 m3.
+
+**Test.** `test_an_island_with_a_small_root_adds_no_dry_weather_overflow`, which was the expected failure, and now allows no overflow.

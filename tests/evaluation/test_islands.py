@@ -3,22 +3,19 @@ from pathlib import Path
 
 import pytest
 
-from test_regression_storms import (DEFAULTS, KNOWN_HARM, POWER_LOSS, compute_mean_harm, find_failed_checks,
-                                    report_known_harm)
+from test_regression_storms import DEFAULTS, POWER_LOSS, compute_mean_harm, find_failed_checks
 
 # Each `start_s` counts from the peak of the rain.
 AFTER_THE_STORM_S = 7 * 3600
 DEAD_INLET = {"kind": "crash", "sites": ["INLET"], "start_s": -9540, "duration_s": 21 * 3600}
 
 
-# A root that comes to rest while its branches drain adds 900 m3. What remains comes and goes with the radio.
-@KNOWN_HARM
-def test_known_harm_of_an_island_with_a_small_root(tmp_path: Path) -> None:
+# A root that comes to rest while its branches drain adds 900 m3, and one that fills adds 70.
+def test_an_island_with_a_small_root_adds_no_dry_weather_overflow(tmp_path: Path) -> None:
     """The storage is unrestricted, since its safe depths leave this city almost none."""
     runs = [find_failed_checks(tmp_path, "interceptor-gates/60/5322/heavy", DEAD_INLET, seed_offset=offset)
             for offset in range(12)]
-    report_known_harm([compute_mean_harm(runs, {"dry-overflow": 200, "flooding": 6})],
-                      {"dry-overflow": 100, "flooding": 1.5})
+    assert compute_mean_harm(runs, {"flooding": 6}).get("flooding", 0) <= 1.5
 
 
 def test_an_island_with_a_small_root_does_no_harm_at_its_safe_depths(tmp_path: Path) -> None:
