@@ -57,3 +57,15 @@ At the defaults the case now overflows with 2 of 18 radio seeds, by 3 m3. Its ow
 | both | 4 | 119 | 46,200 |
 
 Both together are the first gain beyond the scatter, but no cure, and they slow every drain-down by 6%. Neither is kept.
+
+## A fourth attempt: the trunk drains first (CT12)
+
+A site with more storage upstream than of its own aimed at an empty reach, so that it has free volume when its branches open. These are 12 radio seeds of `mixed/60/61340/cells` with unrestricted storage; all overflow in every row.
+
+| the trunk drains first | mean, m3 | standard error |
+| --- | --: | --: |
+| never | 25.7 | 2.5 |
+| once the storm has ended | 17.1 | 2.6 |
+| also in rain under 10 mm/h | 24.7 | 2.5 |
+
+It cures no run, and the wider rule loses the gain again, so neither is kept.

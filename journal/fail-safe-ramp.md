@@ -50,4 +50,16 @@ Letting the controller arm the ramp only in dry weather would leave "sudden" as 
 - **That a draining site's level falls, so a rise means rain.** The aborts gave up most of the gain in dry weather. The likely reason, not traced: a gate that waits for its turn is nearly shut, and sewage raises its level.
 - **That slower is always better in dry weather.** In a long outage the water must leave anyway, and a ramp of 1 or 4 h moves its overflow later, into the hours that count as dry. Total river spill did fall, by 0.2 to 2.8%.
 
-What is left to try is in the law: drain wet wells before pipes, so that less is stored behind pumps.
+## Wells before pipes (CT4, not adopted)
+
+In the law, a storing wet well aimed at a lower filling degree than the pipes, so that less would be stored behind pumps when the power fails for 1 h, 9 h after the peak. Dry-weather overflow in m3, as the mean of three radio seeds:
+
+| a well's aim | `mixed/60/91022`, at the defaults | `flat/60/63001`, unrestricted |
+| --- | --: | --: |
+| as today | 2,017 | 296 |
+| half as full, once the storm has ended | 2,060 | 297 |
+| empty, then | 2,099 | 296 |
+| empty, also in rain under 10 mm/h | 2,058 | 293 |
+| as today, but the trunk's sites aim at empty | 2,085 | |
+
+No order gains anything. The likely reason, not traced: the plant's capacity fixes the volume that is still stored at the outage, and the hardware releases all of it wherever it is.
