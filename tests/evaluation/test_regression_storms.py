@@ -220,9 +220,12 @@ def test_known_harm_of_a_power_loss_at_the_defaults(tmp_path: Path) -> None:
 
 @KNOWN_HARM
 def test_known_harm_of_long_loss_bursts(tmp_path: Path) -> None:
-    report_known_harm([find_failed_checks(tmp_path, "old-town/120/880040/cells", control=DEFAULTS,
-                                          radio={"burst_s": 30.0}, seed_offset=offset)
-                       for offset in range(7)], {"storage": 8000, "dry-overflow": 200})
+    """Of 384 runs, 49 overflowed, 7 of them by over 200 m3. The mean was 10 m3 and the maximum 310."""
+    runs = [find_failed_checks(tmp_path, "old-town/120/880040/cells", control=DEFAULTS,
+                               radio={"burst_s": 30.0}, seed_offset=offset) for offset in range(28)]
+    assert sum(run.get("dry-overflow", 0) > 200 for run in runs) <= 2, runs
+    report_known_harm([compute_mean_harm(runs, {"storage": 8000, "dry-overflow": 600})],
+                      {"storage": 600, "dry-overflow": 40})
 
 
 @pytest.mark.parametrize("control, run_count", [(DEFAULTS, 8), (NO_PERMITS, 32)])
