@@ -4,7 +4,7 @@
 
 | id | how it showed | cause | fix |
 | --- | --- | --- | --- |
-| AC2 | The first `watch` froze after an override had acted. Another operator replaced it. The command then gave it again at the next URL, and exited 0. | Each `watch` gives an order a new id, and any failure led to the next URL. | An override goes on only after the `watch` itself has answered, and within a minute. Otherwise the command exits 1, and says that it may be stored. |
+| AC2 | The first `watch` froze after an override had acted. Another operator replaced it. The command then gave it again at the next URL, and exited 0. | Each `watch` gives an order a new id, and any failure led to the next URL. | An override goes on only if no historian can have taken it: its login was refused, or its `watch` has had no ticket and answers 503. Otherwise the command exits 1, and says that it may be stored. |
 | AC3 | A lockout spent all of `--wait-s` at a machine that reached no gateway, and latched after 64 s. | That option also prolonged the wait for a gateway's copy. | A request with `has_fallback` waits for the copy only 15 s for each historian. If no later URL takes the order, the first waits in full. |
 | AC4 | Behind one DNS name, no order passed while the first `watch` was paused. | The next address was tried only if `connect` failed. | A single URL whose name has two addresses of one IP version counts as a list. |
 
@@ -18,6 +18,9 @@
 
 **Cost.** An override whose `watch` dies must be sent again by hand. A lockout is stored at both `watch` processes after 30 s without a gateway, and the second replaces the first.
 
-**What is left.** A `watch` that loses its historians just after they have stored an override reports a failure. The repeat, up to a minute later, replaces any override of that minute. It was not reproduced.
+A lockout or release that fails over is a new order. So in an outage of the backhaul, a release that its crew gave in those 30 s is refused, and must be sent again (BO2, found by a second tester).
+A proxy that answers 503 after it has passed an override on would still cause a repeat.
 
-**Tests.** `tests/peers/test_url_failover.py`, whose tests were seen to fail without the fixes, and `test_a_lockout_goes_to_the_next_url_if_a_watch_reaches_no_historian` with a long `--wait-s`, which was not run without them. The tester's three scripts exit 0.
+**The first fix** also repeated an override after status 500, within a minute. With AC3's early end, the second tester got AC2 back by cutting the first `watch` off just after the override was stored (BO1). The ticket replaced that time limit.
+
+**Tests.** `tests/peers/test_url_failover.py`, whose tests were seen to fail without the fixes, and `test_an_order_goes_to_the_next_url_if_a_watch_reaches_no_historian` with a long `--wait-s`, which was not run without them. The tester's three scripts exit 0.

@@ -8,4 +8,4 @@
 
 **Cost.** The first `watch` still takes its 15 s for each historian, or `--wait-s`, to give up.
 
-**Test.** `test_a_lockout_goes_to_the_next_url_if_a_watch_reaches_no_historian`.
+**Test.** `test_an_order_goes_to_the_next_url_if_a_watch_reaches_no_historian`.

@@ -33,7 +33,8 @@ def start_pilot(rig: Pilot) -> str:
 
 
 def require_order(action: str, urls: str, token: str, wait_s: float = TIMEOUT_S / 2) -> str:
-    result = subprocess.run([PROGRAM, action, urls, "G_N3", "--wait-s", str(wait_s)], text=True,
+    options = ["--setting", "0.5", "--for-s", "86400"] if action == "override" else []
+    result = subprocess.run([PROGRAM, action, urls, "G_N3", "--wait-s", str(wait_s), *options], text=True,
                             capture_output=True, env={**os.environ, "STORMMESH_TOKEN": token})
     assert result.returncode == 0, result.stderr
     return result.stdout
@@ -71,16 +72,17 @@ def test_a_release_by_name_passes_a_balancing_proxy(pilot: Pilot) -> None:  # no
                 assert "acknowledged" in require_order(action, url, token)
 
 
-@pytest.mark.parametrize("wait_s", [0, TIMEOUT_S / 2])
-def test_a_lockout_goes_to_the_next_url_if_a_watch_reaches_no_historian(
-        pilot: Pilot, wait_s: float) -> None:  # noqa: F811
+@pytest.mark.parametrize("action, wait_s",
+                         [("lockout", 0), ("lockout", TIMEOUT_S / 2), ("override", TIMEOUT_S / 2)])
+def test_an_order_goes_to_the_next_url_if_a_watch_reaches_no_historian(
+        pilot: Pilot, action: str, wait_s: float) -> None:  # noqa: F811
     token = start_pilot(pilot)
     machine = shutil.copytree(pilot.deployment, pilot.path / "machine-1",
                               ignore=shutil.ignore_patterns("*.sqlite*", "state"))
     replace_text(machine / "historian.toml", rf'{HOST}:7\d+"', f'{HOST}:7399"')
     with start_watcher(machine) as cut_off, start_watcher(pilot.deployment) as healthy:
         start_s = time.monotonic()
-        require_order("lockout", f"{cut_off.url},{healthy.url}", token, wait_s)
+        require_order(action, f"{cut_off.url},{healthy.url}", token, wait_s)
         assert time.monotonic() - start_s < TIMEOUT_S / 2
     wait_until(lambda: pilot.query("SELECT 1 FROM orders WHERE acknowledged_ms IS NOT NULL"))
 

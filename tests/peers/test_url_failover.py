@@ -65,16 +65,16 @@ def send_order(urls: str, action: str, *options: str,
                           text=True, capture_output=True, env={**os.environ, "STORMMESH_TOKEN": "token"})
 
 
-@pytest.mark.parametrize("status", [None, 502, 504])
-def test_an_unanswered_override_is_not_repeated_and_a_lockout_is(status: int | None) -> None:
+@pytest.mark.parametrize("status", [None, 500, 502, 504])
+def test_an_override_that_may_be_stored_is_not_repeated_and_a_lockout_is(status: int | None) -> None:
     with start_stub(lambda _: status) as first, start_stub(lambda _: 200) as second:
         result = send_order(f"{first.url},{second.url}", *OVERRIDE)
-        assert result.returncode == 1 and "may or may not be stored" in result.stderr
+        assert result.returncode == 1 and (status == 500 or "may or may not be stored" in result.stderr)
         assert not second.orders
         assert send_order(f"{first.url},{second.url}", "lockout").returncode == 0
 
 
-@pytest.mark.parametrize("status", [401, 403, 500, 503])
+@pytest.mark.parametrize("status", [401, 403, 503])
 def test_an_override_that_a_watch_does_not_take_goes_to_the_next(status: int) -> None:
     with start_stub(lambda _: status) as first, start_stub(lambda _: 200) as second:
         assert send_order(f"{first.url},{second.url}", *OVERRIDE).returncode == 0

@@ -136,6 +136,8 @@ HttpResponse Dashboard::handle_post(const HttpRequest& request, const Login& log
     return make_json_response(format_json(receipt));
   } catch (const MisdirectedError& error) {
     return make_text_response(kMisdirectedStatus, error.what());
+  } catch (const OrderNotTakenError& error) {
+    return make_text_response(503, error.what());
   } catch (const UnconfirmedLoginError& error) {
     return make_text_response(503, error.what());
   } catch (const PermissionError& error) {

@@ -18,14 +18,16 @@ constexpr std::chrono::seconds kClockTimeout{5};
 constexpr std::chrono::minutes kAnswerTimeout{5};
 // A proxy that chooses among three servers at random then misses one in 3,000 commands.
 constexpr int kMaxAttemptCount = 20;
-// A `watch` waits 15 s for each of up to three historians. One that fails later may have been paused while
-// its override acted.
-constexpr std::chrono::minutes kMaxOverrideRepeatDelay{1};
 constexpr size_t kMaxMessageBytes = 2000;
 
 // Another `watch` may know an account, a token or a role that this one has missed.
 struct LoginError : InputError {
   using InputError::InputError;
+};
+
+// The request has had no effect, and may succeed elsewhere.
+struct UnavailableError : std::runtime_error {
+  using runtime_error::runtime_error;
 };
 
 PageJson parse_response(const HttpClient::Response& response) {
@@ -40,8 +42,10 @@ PageJson parse_response(const HttpClient::Response& response) {
   if (response.status == 401 || response.status == 403) {
     throw LoginError(message);
   }
-  if (response.status >= 400 && response.status < 500 && response.status != 429 &&
-      response.status != kMisdirectedStatus) {
+  if (response.status == 429 || response.status == 503 || response.status == kMisdirectedStatus) {
+    throw UnavailableError(message);
+  }
+  if (response.status >= 400 && response.status < 500) {
     throw InputError(message);
   }
   throw std::runtime_error(message);
@@ -146,19 +150,14 @@ OrderReceipt WatchClient::send_order(const std::string& authorization, OperatorO
   const steady_clock::time_point end_time = steady_clock::now() + acknowledgement_timeout;
   const bool is_override = order.action == OrderAction::kOverride;
   std::vector<std::string> errors;
-  std::optional<steady_clock::time_point> stored_time;  // Of the first attempt that may have been stored.
+  bool has_failed = false;  // Other than by a refusal.
   std::span<const HttpClient> servers(servers_);
   // The first server that gave up early. It waits in full if none of the others can.
   std::span<const HttpClient> waiting_server;
   while (!servers.empty()) {
-    steady_clock::time_point attempt_time;
     try {
       const auto [server, clock] = select_server(servers, authorization);
       servers = servers.subspan(&server - servers.data());
-      attempt_time = steady_clock::now();
-      if (is_override && stored_time && attempt_time > *stored_time + kMaxOverrideRepeatDelay) {
-        break;
-      }
       order.has_fallback = servers.size() > 1;
       const PageJson receipt = post_order(server, clock, authorization, order, acknowledgement_timeout);
       order.author = receipt.at("author");
@@ -168,7 +167,7 @@ OrderReceipt WatchClient::send_order(const std::string& authorization, OperatorO
         errors.emplace_back(error.what());
       }
     } catch (const InputError& error) {
-      if (!stored_time) {
+      if (!has_failed) {
         throw;
       }
       // The failed attempt may have been taken, so this is no refusal of the order.
@@ -180,16 +179,16 @@ OrderReceipt WatchClient::send_order(const std::string& authorization, OperatorO
       }
       errors.emplace_back(error.what());
       servers = servers.last(1);
-    } catch (const NoAnswerError& error) {
-      errors.emplace_back(error.what());
-      stored_time = stored_time.value_or(attempt_time);
-      if (is_override) {
-        break;
-      }
     } catch (const std::runtime_error& error) {
       errors.emplace_back(error.what());
-      stored_time = stored_time.value_or(attempt_time);
-      waiting_server = waiting_server.empty() && order.has_fallback ? servers.first(1) : waiting_server;
+      has_failed = true;
+      if (is_override && dynamic_cast<const UnavailableError*>(&error) == nullptr) {
+        break;
+      }
+      if (waiting_server.empty() && order.has_fallback &&
+          dynamic_cast<const NoAnswerError*>(&error) == nullptr) {
+        waiting_server = servers.first(1);
+      }
     }
     servers = servers.subspan(1);
     if (servers.empty() && steady_clock::now() < end_time) {
@@ -197,7 +196,7 @@ OrderReceipt WatchClient::send_order(const std::string& authorization, OperatorO
     }
   }
   const std::string message = fmt::format("{}", fmt::join(errors, ". At the next URL: "));
-  if (!stored_time) {
+  if (!has_failed) {
     throw InputError(message);
   }
   throw std::runtime_error(message);

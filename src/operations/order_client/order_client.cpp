@@ -56,9 +56,11 @@ OrderReceipt send_order(OrderLink& link, const OperatorOrder& order,
   const auto has_timed_out = [&] {
     const int64_t now_us = read_monotonic_us();
     const bool has_waited = (now_us - start_us) / 1000 >= acknowledgement_timeout.count();
+    const bool may_fail_over =
+        order.has_fallback && (order.action != OrderAction::kOverride || !exchange.has_ticket());
     return answer && answer->is_replicated
                ? has_waited
-               : (has_waited || order.has_fallback) && now_us - queued_us >= timeout_us;
+               : (has_waited || may_fail_over) && now_us - queued_us >= timeout_us;
   };
   for (int64_t retry_us = 0; !exchange.is_finished() && !has_timed_out();) {
     if (!(answer && answer->is_replicated) && is_cancelled()) {
@@ -75,6 +77,13 @@ OrderReceipt send_order(OrderLink& link, const OperatorOrder& order,
       queued_us = received.is_copy_queued.value_or(false) ? read_monotonic_us() : queued_us;
       retry_us = exchange.handle_answer(read_age_ms(), std::move(received)) ? 0 : retry_us;
     });
+  }
+  if (order.has_fallback && !exchange.has_ticket() &&
+      (!answer || (answer->order_id == 0 && answer->refusal.empty()))) {
+    throw OrderNotTakenError(
+        !answer ? fmt::format("the historian did not answer within {} s", timeout_us / 1'000'000)
+        : answer->warning.empty() ? "the historian has not taken the order, since it is catching up"
+                                  : answer->warning);
   }
   if (!answer) {
     throw std::runtime_error(

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cstdint>
 #include <functional>
+#include <stdexcept>
 #include <string>
 
 #include "core/protocol/order.h"
@@ -26,6 +27,7 @@ struct OperatorOrder {
   int64_t prior_age_us = 0;  // At the start of `age_timer`, for an order that another program has passed on.
   bool has_login = false;    // Set by authorise_order.
   // Its client can try another `watch`, so the wait for its acknowledgement prolongs none for its durability.
+  // An override that a historian may have taken waits in full, since it is not repeated.
   bool has_fallback = false;
 };
 
@@ -34,6 +36,11 @@ struct OrderReceipt {
   OrderState state = OrderState::kPending;  // The historian keeps sending a pending order.
   std::string warning;                      // See OrderAnswer.
   uint32_t target_id = 0;                   // Likewise.
+};
+
+// For an order with `has_fallback` that no historian can have taken.
+struct OrderNotTakenError : std::runtime_error {
+  using runtime_error::runtime_error;
 };
 
 // Returns once the order is durable at the historian and at a gateway, and either it is in force or

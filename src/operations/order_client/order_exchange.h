@@ -28,6 +28,8 @@ class OrderExchange {
   bool is_finished() const;
   // Whether an earlier session may have taken the order, whatever the present one answers.
   bool may_be_stored() const { return ticket_.may_be_stored; }
+  // No historian takes an order without its ticket.
+  bool has_ticket() const { return ticket_.given.session_id != 0; }
 
  private:
   OrderSubmission submission_;
