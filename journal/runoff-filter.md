@@ -15,3 +15,11 @@ So a site without a wet gauge keeps the quick filter, and the bug.
 
 It is rare. With the audit's excuse for surges removed, 500 new seeds of `--races --gauge-offsets` showed no false revocation under either filter, nor did the three seeds that once had.
 The evidence for the fix is therefore only `SurgeTest`, which feeds the swing to the permit.
+
+## Three more seeds (open)
+
+`fault_search` found revocations by a runoff that the audit does not see. No fix was tried.
+
+- 141300289 with `--orders --storage-trial`: the gate is shut, and the level is 2 m above its limit and rises by 0.4 m a minute. Backwater is the lead. It is `KnownBugs.AFalseRunoffRevokesAtAShutGate`.
+- 140800466 with `--family shared-pipes`: an empty tank of 245 m2 with 3 L/s of inflow is revoked 280 s after its boot, before any fault. So it is no surge; noise in an estimate that has just settled is the lead. It is `KnownBugs.AFalseRunoffRevokesAtAnEmptyTank`.
+- 140700469 with `--historians --orders` has the same message, and was not traced.

@@ -161,6 +161,13 @@ TEST_F(RainPermitTest, KnownBugAfterARestASiteWithoutAGaugeWaitsForItsRunoff) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_state_after(120), PermitState::kResting), "kResting");
 }
 
+TEST_F(RainPermitTest, KnownBugAGaugeThatRestartsDuringARestGivesNoPermit) {
+  ASSERT_EQ(get_state_after(60), PermitState::kHeld);
+  permit.rest(time_ms += 24 * 3'600'000);
+  set_levels(kNoRainSinceBoot);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_state_after(300), PermitState::kDry), "kDry");
+}
+
 TEST_F(RainPermitTest, IsRevokedAtOnceAndForLongerByHeavierRain) {
   set_levels(config.rain.revoking_level - 1);
   EXPECT_EQ(get_state_after(600), PermitState::kHeld);
