@@ -88,7 +88,6 @@ Two lockouts stayed latched: XC1, and one command that stored a lockout through 
 
 These were seen once or only read, and are not traced.
 
-- Two tanks with weirs 3 or 4 m wide store nothing and spill 945 to 984 m3, where 2 m spills none. A cut-off weir of 2 m still fills at a dry flow of 8 L/s. Both are so at 210266ca too.
 - After a restart beside a dead gateway, an override started in 35 s and its release took 420 s.
 - After a burst of overrides and a site's death, the last one starts 278 to 439 s after its return.
 - After a PLC outage in which a spill ended, SCADA had `Spilling` true and good two minutes later.

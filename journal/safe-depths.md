@@ -83,6 +83,9 @@ Of eleven city-wide steps of rain, eight added 65 to 339 m3. Now three add under
 
 No harm in all eleven is therefore the same as no control. `test_known_harm_of_a_step_under_permits` keeps the rest as expected failures.
 
+An earlier warning is the same trade. With a filter of 20 s on the rain's intensity, for 60 s, the four remaining steps added no flooding with three radio seeds each (before: 13, 8, 12 and 346 m3).
+But the twelve towns then saved 7.5% for 22.5%, probably because single tips of light rain revoke. Their added flooding fell from 37 to 3 m3. The audit, which assumes the longer filter, rejected those revocations. It is not adopted.
+
 ## Harm that lower depths caused or uncovered
 
 | case | cause | fix |
