@@ -27,6 +27,6 @@ also one that was removed before the period or first mapped after it (XT7). A ga
 **Fix.** A retired site's gauge stays in each period that ended before the site's last status, or the last report of its outage. The historian no longer advances that time for a retired site.
 The time of the revocation would be exact, but needs a new format of `deployment.toml`.
 
-**What remains.** The gauge still leaves a period that ended within a report's interval before the `revoke`, or while its site was only cut off, and every silent period if the store is lost.
+**What remains.** The gauge still leaves a period that ended within a report's interval before the `revoke`, or while its site was only cut off, and every silent period if the store is lost. The expected failure is `test_revoking_a_cut_off_gauge_changes_no_past_return`.
 
 **Test.** `test_revoking_a_dead_gauge_changes_no_past_return`, seen to fail without the fix.

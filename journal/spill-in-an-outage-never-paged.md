@@ -41,7 +41,7 @@ A missed spill pages later by the time of that answer. A spill still pages twice
 
 **A cut-off historian masked a missed spill.** It still exported an old `spill` as raised, which counted as a scrape of every later one. A historian's series now counts only unless others alone hear the site, as for the alerts.
 
-**A step of the clock paged a spill twice** if it came between the spill's last scrape and its first as returned. The rule now also knows a spill by the start that it had while active. A flood has no such series, and can still page twice.
+**A step of the clock paged a spill twice** if it came between the spill's last scrape and its first as returned. The rule now also knows a spill by the start that it had while active. A flood has no such series, and can still page twice: `test_a_clock_step_before_a_flood_is_scraped_as_returned_pages_once` is the expected failure.
 
 **Tests.** `test_an_isolated_historians_old_spill_masks_no_missed_spill` and `test_a_clock_step_before_a_spill_is_scraped_as_returned_pages_only_another_spill`, both seen to fail with the old rules.
 

@@ -135,6 +135,14 @@ def test_a_falling_age_pages_only_for_another_spill(tmp_path: Path, starts: str,
                   "StormmeshMissedAlarm", high=expected)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md, Known issues")
+def test_a_clock_step_before_a_flood_is_scraped_as_returned_pages_once(tmp_path: Path) -> None:
+    raised, age, _, start = make_misdated_spill("1")
+    series = [entry | {"series": entry["series"].replace('"spill"', '"flood"')}
+              for entry in (raised, age, start)]
+    assert_alerts(tmp_path, series, "StormmeshMissedAlarm", high="----------")
+
+
 def test_a_rising_priority_adds_an_alert_and_resolves_none(tmp_path: Path) -> None:
     assert_alerts(tmp_path, make_target("111111") + make_alarm("11111-", medium="11--1-", high="--11--"),
                   medium="11111-", high="--111-")
