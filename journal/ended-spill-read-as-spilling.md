@@ -12,3 +12,5 @@ A spill that lay wholly in an outage of the link still raises the alarm for a mi
 **Cost.** One bit of padding for each meter. A spill that goes on has `Spilling` null for two samples, or without a usable level until the next count.
 
 **Tests.** `SpillWitness.ASpillThatEndedInAnOutageOfThePlcIsNotObservedAfterIt`, seen to fail without the fix, and two that a continuing spill keeps its alarm. The bridge itself was not run.
+
+**Open (BR4).** A tester saw the spill within an outage of the link on the real bridge: `Spilling` true and good for 80 s. The expected failure is `KnownBugASpillWithinAnOutageOfTheLinkIsObservedAfterIt`.

@@ -9,3 +9,5 @@
 **Fix.** A stale level still says nothing of the crest, but counts as missing only if it was implausible. It costs no memory.
 
 **Tests.** `SpillWitness.IsolatedSamplesInAnOutageOfTheLinkLeaveItExact`, seen to fail without the fix. `IsolatedSamplesWithoutALevelAreUnknown` passes before and after.
+
+**A regression (BR1).** A tester found that a stale level over the crest was excused too, so a dead meter gave a complete return of 0. Only one under the crest is now. The test is `IsolatedSamplesOverTheCrestAreUnknown`.

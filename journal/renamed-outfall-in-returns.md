@@ -57,3 +57,5 @@ Joining two unmetered names was rejected, by reasoning: a reverted rename reuses
 **Fix.** Such a part has no row. A period that lies wholly inside a dry restart still is complete with a coverage of 0, with or without a rename.
 
 **Test.** `test_a_name_without_a_reading_or_an_unknown_interval_has_no_row`, seen to fail without the fix.
+
+**A regression (BR2).** A tester found that every report now read `network.bin`, so its damage blocked them all. It is read only for a rename again. The test is `test_a_return_without_a_rename_needs_no_network_file`.

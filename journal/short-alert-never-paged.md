@@ -11,3 +11,5 @@
 **Cost.** A short alarm's alert resolves up to 30 s later. A `group_wait` above 30 s needs a longer time in the rule.
 
 **Test.** `test_a_high_alert_outlasts_the_group_wait`, seen to fail with the old rules. The tester's script exits 0.
+
+**A regression (BR5).** A tester found that an alarm which returned for one scrape started its alert once more after its end. Only an alert that fires is now extended, which a further case of that test checks.

@@ -35,3 +35,6 @@ manual's rule, a spill on 1 February would change January's complete return, so 
 **Fix.** Without a stop, a restart's length uses only the refresh time. **Cost.** A coarse meter's outage of over 4 minutes with water is incomplete until the readings have a stop.
 
 **Test.** `SpillWitness.AnOnlySpillInAnOutageOfTheControllerIsUndated`, seen to fail without the fix. The tester's script exits 0.
+
+**The rest (BR3).** With a stop, a coarse meter's pause of up to 15 minutes still counted as a restart: 605 s for a true 120. The length of a restart now never includes that pause.
+A report whose readings have no boot takes the default refresh time. The test is `ACoarseMetersSpillInAnOutageOfTheControllerIsUndated`.

@@ -6,4 +6,4 @@
 
 **Fix.** It does so for the streets too. In a deployment, that figure therefore nearly always reads "at least".
 
-**Test.** `test_the_flooding_is_a_lower_bound_without_a_meter`, seen to fail without the fix. The tester's script exits 0.
+**Test.** `test_the_flooding_is_a_lower_bound_without_a_meter`, not run to its end without the fix. The tester's script exits 0.

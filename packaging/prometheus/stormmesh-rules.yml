@@ -38,6 +38,7 @@ groups:
         expr: >
           job:stormmesh_active_alarm:latched{priority="high"}
           or (max_over_time(job:stormmesh_active_alarm:latched{priority="high"}[40s])
+              and on (job, alarm, site, outfall, priority) ALERTS{alertname="StormmeshAlarm"}
               unless job:stormmesh_active_alarm:latched offset 40s)
         labels: {priority: high}
         annotations: &alarm_annotations
@@ -98,7 +99,8 @@ groups:
             unless (stormmesh_returned_alarm_start_seconds
                     == last_over_time(instance:stormmesh_returned_alarm_start_seconds:scraped[3d]))
             unless (stormmesh_returned_alarm_start_seconds{alarm="spill"}
-                    == on (job, instance, site) group_left last_over_time(stormmesh_spill_start_seconds[3d]))
+                    == on (job, instance, site) group_left
+                    max by (job, instance, site) (last_over_time(stormmesh_spill_start_seconds[3d])))
             unless (timestamp(stormmesh_returned_alarm_age_seconds) - stormmesh_returned_alarm_age_seconds - 10
                     <= on (job, alarm, site) group_left max_over_time(job:stormmesh_raised_alarm:timestamp[3d])))
         labels: {priority: high}

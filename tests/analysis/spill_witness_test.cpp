@@ -58,6 +58,32 @@ TEST_F(SpillWitness, IsolatedSamplesInAnOutageOfTheLinkLeaveItExact) {
   EXPECT_EQ(find_spills().unknown_intervals.size(), 0);
 }
 
+TEST_F(SpillWitness, IsolatedSamplesOverTheCrestAreUnknown) {
+  link_outage_script = [](double time_s) { return time_s > 1000 && time_s < 1600 && fmod(time_s, 40) != 0; };
+  depth_script = make_steps({{0, 1}, {1010, kOverCrestM}, {1590, 1}});
+  run_boot(make_steps({{0, kInitialLitres}}), 2000);
+  expect_unknown(1400, 1590);
+}
+
+// That rise is what raises the alarm, and so pages.
+TEST_F(SpillWitness, KnownBugASpillWithinAnOutageOfTheLinkIsObservedAfterIt) {
+  link_outage_script = make_steps({{0, 0}, {1000, 1}, {1600, 0}});
+  run_boot(make_steps({{0, kInitialLitres}, {1300, kInitialLitres + 12'000}}), 2000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_spill_alarm(1640)), "has_spill_alarm");
+}
+
+TEST_F(SpillWitness, ACoarseMetersSpillInAnOutageOfTheControllerIsUndated) {
+  point.scale = 1;
+  const Script count = make_steps({{0, 5000}, {100, 5001}, {1300, 5013}});
+  run_boot(count, 1000);
+  now_s += 420;
+  run_boot(count, 2000);
+  const SpillSummary summary = summarise_spills(make_finder().finish_deployment(true));
+  EXPECT_EQ(summary.volume_ml, 13'000'000);
+  EXPECT_LE(summary.duration_ms, 10'000);
+  EXPECT_FALSE(summary.is_complete);
+}
+
 TEST_F(SpillWitness, IsolatedSamplesWithoutALevelAreUnknown) {
   link_outage_script = [](double time_s) { return time_s > 1000 && time_s < 1600 && fmod(time_s, 40) != 0; };
   depth_script = make_steps({{0, 1}, {1000, NAN}, {1600, 1}});

@@ -118,3 +118,9 @@ def test_the_return_and_the_spills_have_one_coverage_up_to_the_present(running_p
     pilot.run_command("report")
     assert len(read_coverage("return.csv")) == 1
     assert read_coverage("return.csv") == read_coverage("spills.csv")
+
+
+def test_a_return_without_a_rename_needs_no_network_file(running_pilot: Pilot) -> None:
+    running_pilot.wait_for_reading("R2")
+    (running_pilot.deployment / "network.bin").write_bytes(b"damaged")
+    running_pilot.run_command("report")

@@ -50,7 +50,8 @@ def test_an_alert_outlasts_its_change_into_a_consequence(tmp_path: Path) -> None
 
 
 @pytest.mark.parametrize("raised, expected", [("-1-------", "-1111----"), ("-11------", "-1111----"),
-                                              ("-111111--", "-111111--")])
+                                              ("-111111--", "-111111--"),
+                                              ("-111111--1-----", "-111111--1-----")])
 def test_a_high_alert_outlasts_the_group_wait(tmp_path: Path, raised: str, expected: str) -> None:
     series = make_target("1" * len(raised)) + make_alarm(raised, high=raised)
     assert_alerts(tmp_path, series, step_s=10, high=expected)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <memory>
 #include <set>
 
 #include "operations/deployment/network_file.h"
@@ -9,16 +10,17 @@
 
 namespace stormmesh {
 
+// Only a rename needs the file, so its damage blocks no other report.
 NodePredicate load_node_predicate(const Deployment& deployment) {
-  if (!exists(deployment.get_network_path())) {
-    return [](const std::string& /*node*/) { return true; };
-  }
-  std::set<std::string> model_keys;
-  for (const City city = load_network(deployment.get_network_path()); const Node& node : city.model.nodes) {
-    model_keys.insert(make_node_key(node.name));
-  }
-  return
-      [keys = std::move(model_keys)](const std::string& node) { return keys.contains(make_node_key(node)); };
+  return [path = deployment.get_network_path(),
+          keys = std::make_shared<std::set<std::string>>()](const std::string& name) {
+    if (keys->empty() && exists(path)) {
+      for (const City city = load_network(path); const Node& node : city.model.nodes) {
+        keys->insert(make_node_key(node.name));
+      }
+    }
+    return keys->empty() || keys->contains(make_node_key(name));
+  };
 }
 
 std::vector<RenamedMeter> list_renamed_meters(const Deployment& deployment,

@@ -41,10 +41,10 @@ bool is_monitored(const StoredRecord& previous, const StoredRecord& stored) {
 
 // The longest pause between two counts of one spill. A site logs a stop once that time has passed, and dates
 // it back, so the ages of the stops give it. Before the first stop, the refresh time and the steps do.
-// The steps only bound the resolution from above, so `certain_ms` leaves them out.
+// `refresh_ms` leaves out the pause of a coarse meter. Only a boot's first reading has it.
 struct MaxPause {
   int64_t estimated_ms = 0;
-  int64_t certain_ms = estimated_ms;
+  int64_t refresh_ms = estimated_ms;
 };
 
 MaxPause estimate_max_pause(std::span<const StoredRecord> readings) {
@@ -67,7 +67,9 @@ MaxPause estimate_max_pause(std::span<const StoredRecord> readings) {
                     : MaxPause{compute_max_pause_ms(refresh_ms, resolution_ml), refresh_ms};
   }
   std::ranges::sort(pauses_ms);
-  return {pauses_ms[pauses_ms.size() / 2]};
+  const int64_t median_ms = pauses_ms[pauses_ms.size() / 2];
+  return {median_ms,
+          std::min(median_ms, refresh_ms > 0 ? refresh_ms : int64_t{kDefaultMeterRefresh.count()})};
 }
 
 struct DatedReading {
@@ -179,7 +181,7 @@ class SpillBuilder {
         monitored_period_{std::max<int64_t>(period.from_ms, 0), period.to_ms},
         clock_steps_ms_(clock_steps_ms),
         max_pause_ms_(max_pause.estimated_ms),
-        max_restart_ms_(kRestartGapMs + max_pause.certain_ms),
+        max_restart_ms_(kRestartGapMs + max_pause.refresh_ms),
         is_deployment_(is_deployment),
         previous_ms_(std::min<int64_t>(0, first_ms)) {}
 

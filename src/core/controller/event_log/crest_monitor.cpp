@@ -23,7 +23,8 @@ void CrestMonitor::Debouncer::add_sample(bool is_sample_above, int64_t elapsed_m
 }
 
 void CrestMonitor::add_sample(int64_t time_ms, float depth_m, bool is_stale) {
-  const bool is_implausible = std::isnan(depth_m);
+  const bool is_missing =
+      std::isnan(depth_m) || (is_stale && depth_m - crest_.depth_m >= -noise_m_ - crest_.uncertain_range_m);
   depth_m = is_stale ? NAN : depth_m;
   const bool follows_outage = time_ms - last_depth_ms_ > kMaxObservedGapMs;
   const float head_m = depth_m - crest_.depth_m;
@@ -42,7 +43,7 @@ void CrestMonitor::add_sample(int64_t time_ms, float depth_m, bool is_stale) {
   previous_depth_ms_ = last_depth_ms_;
   if (std::isnan(depth_m)) {
     missing_start_ms_ = std::min(missing_start_ms_, time_ms);
-    missing_count_ += is_implausible && missing_count_ < UINT8_MAX ? 1 : 0;
+    missing_count_ += is_missing && missing_count_ < UINT8_MAX ? 1 : 0;
   } else if (has_level_) {
     missing_start_ms_ = INT64_MAX;
     missing_count_ = 0;

@@ -30,8 +30,8 @@ class CrestMonitor {
   // `crest` outlives the monitor. `noise_m` is the gauge's standard deviation.
   CrestMonitor(const OverflowCrest& crest, float noise_m) : crest_(crest), noise_m_(noise_m) {}
 
-  // `depth_m` is NaN if the reading is implausible. One that `is_stale` gives no level, but shows that the
-  // gauge works.
+  // `depth_m` is NaN if the reading is implausible. One that `is_stale` gives no level, and counts as missing
+  // unless it is under the crest.
   void add_sample(int64_t time_ms, float depth_m, bool is_stale = false);
 
   const OverflowCrest& get_crest() const { return crest_; }

@@ -5,7 +5,9 @@
 #include <limits>
 #include <utility>
 
+#include "core/protocol/reading_context.h"
 #include "services/historian/ingest/gaps.h"
+#include "services/historian/meters/stored_volume.h"
 #include "services/historian/orders/order_records.h"
 
 namespace stormmesh {
@@ -147,6 +149,11 @@ void SiteLog::store_record(const Record& record, int64_t volume_ml, RecordStore&
   }
   recent_.push_back(record);
   ++new_count_;
+  if (const SpillPhase phase{record.detail};
+      record.kind == RecordKind::kOverflow && (phase == SpillPhase::kIdle || phase == SpillPhase::kAtCrest) &&
+      get_booked_volume_ml(volume_ml) > 0 && has_flag(record, ReadingFlag::kFollowsOutage)) {
+    changes.outage_spill_keys.push_back(record.key);
+  }
   if (is_meter_record(record) && record.asset < get_ledgers().size() &&
       std::ranges::find(changes.read_totalisers, record.asset) == changes.read_totalisers.end()) {
     changes.read_totalisers.push_back(record.asset);

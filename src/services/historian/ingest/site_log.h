@@ -16,6 +16,7 @@ struct LogChanges {
   std::vector<Record> order_records;  // Of kOrder, kOrderCopy and kOrderState.
   std::vector<uint16_t> read_totalisers;
   std::vector<KeyRange> stored_ranges;
+  std::vector<RecordKey> outage_spill_keys;  // Of the readings that book water which no site saw spill.
   bool has_changed_gaps = false;
 };
 

@@ -345,7 +345,11 @@ void Archive::store_site(int64_t now_ms, SiteIndex index) {
     // A late copy that fills a gap is out of order.
     for (RecordKey key = keys.first; key > previous_key && key >= keys.first && key <= keys.last;
          key = get_next_key(key)) {
-      statuses_.add_record(now_ms, index, site.log.read_record(key, store_));
+      const Record record = site.log.read_record(key, store_);
+      if (std::ranges::binary_search(changes.outage_spill_keys, key)) {
+        statuses_.add_outage_spill(now_ms, index, record);
+      }
+      statuses_.add_record(now_ms, index, record);
     }
   }
   meter_registry_.record_changes(index, site.log.get_meters(), changes.read_totalisers);

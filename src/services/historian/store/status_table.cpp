@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "core/protocol/meter_config.h"
+#include "core/protocol/reading_context.h"
 
 namespace stormmesh {
 namespace {
@@ -309,6 +310,12 @@ void StatusTable::add_record(int64_t now_ms, SiteIndex site, const Record& recor
                                  catalogue_[site], edit_row(site));
   if (state.unmeasured_alarms) {
     state.unmeasured_alarms->add_record(record, catalogue_[site]);
+  }
+}
+
+void StatusTable::add_outage_spill(int64_t now_ms, SiteIndex site, const Record& reading) {
+  for (const SpillPhase phase : {SpillPhase::kStart, SpillPhase::kStop}) {
+    add_record(now_ms, site, make_overflow_record(get_reading_time_ms(reading), reading.asset, phase, 0));
   }
 }
 

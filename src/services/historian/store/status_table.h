@@ -37,6 +37,8 @@ class StatusTable {
   int64_t correct_status_date_ms(const ReceivedEntry& received) const;
   // In the order of the log.
   void add_record(int64_t now_ms, SiteIndex site, const Record& record);
+  // Before add_record, for a reading that books the water of an outage. Its `spill` is dated at the reading.
+  void add_outage_spill(int64_t now_ms, SiteIndex site, const Record& reading);
   // For a step of unknown volume that has just been stored. `time_ms` is on the site's clock.
   void add_meter_step(int64_t now_ms, SiteIndex site, int64_t time_ms);
   // For a site whose log has changed.
