@@ -175,6 +175,23 @@ TEST_F(HandoverPolicyTest, AStationTakesOverOnlyOnceItsPumpsCouldStartAgain) {
   EXPECT_FALSE(is_handed_over_after(10));
 }
 
+TEST_F(HandoverPolicyTest, APumpThatAnOverrideDrivesAtTheEndOfARestIsNotTakenOverWithoutStarts) {
+  actuators[0] = make_pump(0.2F);
+  ControllerStorage storage;
+  ControlLaw law(config, storage.reset());
+  gate = {.starts_in_last_hour = 6, .is_driven = true};
+  const auto is_handed_over = [&] {
+    const Sample sample{.time_ms = time_ms += kActionPeriod.count(), .depth_m = 1, .actuators = {&gate, 1}};
+    law.update_handover(sample, view);
+    return law.decide(sample, /*is_suspect=*/false, view).to_hardware != 0;
+  };
+  ASSERT_FALSE(is_handed_over());
+  law.rest({.time_ms = time_ms += kActionPeriod.count()});
+  EXPECT_TRUE(is_handed_over());
+  gate.starts_in_last_hour = 0;
+  EXPECT_FALSE(is_handed_over());
+}
+
 TEST_F(HandoverPolicyTest, APendingPermitKeepsTheActuatorsButTakesNoneOver) {
   conditions.permit = PermitState::kPending;
   EXPECT_FALSE(is_handed_over_after(60));

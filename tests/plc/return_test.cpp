@@ -101,6 +101,23 @@ TEST_F(ReturnTest, AnOverrideLeavesNoWaitForStartsThatTheOwnOperationHasUsed) {
   }
 }
 
+TEST_F(ReturnTest, ARestartInAnOverrideLeavesNoWaitForStartsThatTheOwnOperationHasUsed) {
+  for (const Duration outage : {0s, 35s}) {
+    medium.erase();
+    create_station();
+    plc->pumps[0].counted_starts_ms.assign(6, plc->now_ms);
+    boot_controller();
+    run_for(600s);
+    store_override(0, 0, 60s);
+    run_for(35s);
+    ASSERT_TRUE(plc->pumps[0].is_driven);
+    plc->advance_time(outage);
+    boot_controller();
+    EXPECT_TRUE(run_until(60s, [&] { return !plc->pumps[0].is_driven; })) << outage.count();
+    EXPECT_EQ(plc->pumps[0].trip_count, 0);
+  }
+}
+
 TEST_F(ReturnTest, AnOverrideToRunDoesNotKeepAPumpWithoutStartsFromItsOwnStart) {
   create_station();
   config.mode = SiteMode::kLocal;

@@ -79,8 +79,11 @@ void PlcProbe::read_snapshot() {
   if (key_.sequence < kFirstTestSequence) {
     key_ = {std::max(key_.epoch, next.header.boot_count), kFirstTestSequence};
   }
-  elapsed_time_ +=
-      Duration(std::max<int32_t>(0, static_cast<int32_t>(next.header.clock_ms - snapshot_.header.clock_ms)));
+  // A clock that restarts from over half of its range seems to have advanced.
+  if (next.header.program_start_count == snapshot_.header.program_start_count) {
+    elapsed_time_ += Duration(
+        std::max<int32_t>(0, static_cast<int32_t>(next.header.clock_ms - snapshot_.header.clock_ms)));
+  }
   if (next.header.clock_ms != snapshot_.header.clock_ms) {
     clock_change_ms_ = next.response_ms;
   }

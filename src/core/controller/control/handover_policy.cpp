@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/controller/event_log/last_command.h"
 #include "core/controller/mesh/timing.h"
 #include "core/controller/safety/pump_state.h"
 
@@ -69,6 +70,11 @@ int64_t find_paced_restart_ms(const SiteConfig& config, const Sample& sample) {
 void HandoverPolicy::restore_state(const SiteConfig& config, const EventLog& log, const Sample& sample) {
   if (std::ranges::none_of(sample.actuators, &ActuatorReading::is_driven)) {
     return;
+  }
+  is_handed_over_ = true;
+  for (size_t index = 0; index < sample.actuators.size() && is_handed_over_; ++index) {
+    const ActuatorReading& reading = sample.actuators[index];
+    is_handed_over_ = !reading.is_driven || was_taken_by_override(log, index, reading);
   }
   const int64_t max_wait_ms =
       2 * LeasePeriods::make_for_holder(config.mesh, /*is_relay=*/false).waiver.count();

@@ -20,8 +20,12 @@ class HandoverPolicy {
  public:
   // Before the first decision of a boot, if the previous boot had not handed over.
   void record_earlier_control() { may_resume_ = true; }
-  // Before the first decision of a boot: takes from `log` how long earlier boots have awaited a grant.
+  // Before the first decision of a boot: takes from `log` how long earlier boots have awaited a grant, and
+  // whether only overrides drive the actuators.
   void restore_state(const SiteConfig& config, const EventLog& log, const Sample& sample);
+  // In place of update_state while the mesh rests. An actuator that is still driven then is no sign of
+  // control.
+  void record_rest() { is_handed_over_ = true; }
   // Before each decision.
   void update_state(const SiteConfig& config, const Sample& sample, const MeshView& view,
                     HandoverConditions conditions);

@@ -30,7 +30,10 @@ class OwnerLaw {
   void log_permit(EventLog& log) { permit_.log_state(log); }
   void update_handover(const Sample& sample, const MeshView& view);
   // In place of update_handover and decide while the mesh rests.
-  void rest(int64_t time_ms) { permit_.rest(time_ms); }
+  void rest(int64_t time_ms) {
+    permit_.rest(time_ms);
+    handover_policy_.record_rest();
+  }
   ActuatorMask get_handover_mask() const { return handover_policy_.is_handed_over() ? ~ActuatorMask{0} : 0; }
   // Once in each kActionPeriod, whether or not the site has actuators.
   void decide(const Sample& raw_sample, const MeshView& view, Proposal& proposal, Publication& publication);

@@ -20,6 +20,26 @@ inline std::optional<Record> find_last_command(const EventLog& log, const Actuat
                                                                                            : std::nullopt;
 }
 
+// At a boot: whether an override has taken the actuator from the hardware, and the law has not had it since.
+inline bool was_taken_by_override(const EventLog& log, uint8_t actuator_index,
+                                  const ActuatorReading& reading) {
+  if (!reading.is_driven || reading.orders.override_id == 0) {
+    return false;
+  }
+  bool has_override = reading.orders.get_running_override_id() != 0;
+  bool has_law_setting = false;  // Since the last return.
+  LogCursor cursor = log.find_replay_cursor();
+  SectorBuffer buffer;
+  while (const std::optional<Record> record = log.read_required_record(cursor, &buffer)) {
+    if (record->kind == RecordKind::kCommand && record->asset == actuator_index) {
+      const Reason reason{record->detail};
+      has_override |= reason == Reason::kOverride;
+      has_law_setting = reason < Reason::kSafety || (has_law_setting && reason != Reason::kHardware);
+    }
+  }
+  return has_override && !has_law_setting;
+}
+
 // How far the site's clock has been set since the actuator's last command, which the I/O module times by
 // itself.
 inline int64_t measure_clock_step_ms(const EventLog& log, const ActuatorReading& reading) {

@@ -161,6 +161,9 @@ void CommandIssuer::observe(const Sample& sample, bool is_plausible, Disk& disk,
       recall_suspended_override(index, sample);
       if (config_.actuators[index].limits.kind == ActuatorKind::kPump) {
         recall_starts(log_, index, sample, guard_);
+        if (was_taken_by_override(log_, index, reading)) {
+          guard_.recall_takeover_by_override(index);
+        }
       }
     }
     if (const std::optional<Record> outcome = monitor.settle_command(sample.time_ms, index, reading)) {

@@ -72,6 +72,11 @@ class Guard {
     last_uncounted_start_ms_ = std::max(last_uncounted_start_ms_, last_start_ms);
   }
 
+  // At a boot; see was_taken_by_override.
+  void recall_takeover_by_override(uint8_t actuator_index) {
+    actuators_[actuator_index].is_taken_by_override = true;
+  }
+
   // The last command that validate_request returned was not applied, so it may have to be repeated.
   void forget_last_command(uint8_t actuator_index) { actuators_[actuator_index].last_reason.reset(); }
 
