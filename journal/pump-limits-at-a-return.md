@@ -20,7 +20,6 @@ The first fix had covered only a pump that is left to the model.
   Never waiting would be simpler, but it would drop the promise that a return keeps the limit.
 - An override to run leaves a pump without a start to the hardware, which may still start it.
 
-A `mesh` site that reboots during such an override forgets who took the pump, and waits as before.
 The tests are `AnOverrideLeavesNoWaitForStartsThatTheOwnOperationHasUsed` and `AnOverrideToRunDoesNotKeep...`; both fail without the fix.
 
 **What a tester then found (YO2).** An override that arrived within the minimum rest still took the pump over stopped, for 529 s. It now leaves any pump without a start to the hardware (`AnOverrideToRunInTheRest...`, which failed before).
