@@ -12,6 +12,8 @@ A boot also forgot that no return need wait for the limit on starts.
 
 Not counting any overridden actuator as driven would need no log. But a site in control would then hand over, and release its water, whenever an override met a worn gate or a pump without starts.
 
+The first version broke `HoldAcrossRestartsWhileTheFeedbackIsDead` with 7 starts: the pump now returned, and a boot recalled no start that followed a return. It now does, once the PLC has missed another start.
+
 **Cost.** A boot reads its ring up to twice more for each driven actuator that has had an override. With a new disk, a site whose driven actuators are all overridden hands over until its first grant.
 
 **Tests.** `ARestartInAnOverrideLeavesNoWait...` and `APumpThatAnOverrideDrivesAtTheEndOfARest...` fail without the fix. Both of the tester's scripts exit 0 with it.

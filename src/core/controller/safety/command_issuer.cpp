@@ -57,7 +57,9 @@ void recall_starts(const EventLog& log, uint8_t index, const Sample& sample, Gua
     int64_t last_start_ms = kNeverMs;
     int64_t last_command_ms = kNeverMs;
     int start_count = 0;
-    bool is_stopped = false;  // By a command.
+    int returned_start_count = 0;  // After a return, so the hardware may have made them earlier.
+    bool is_stopped = false;       // At the last command.
+    bool is_returned = false;
   };
   History history;
   History before_command;
@@ -73,11 +75,12 @@ void recall_starts(const EventLog& log, uint8_t index, const Sample& sample, Gua
       const Duration age(sample.time_ms - record->time_ms);
       if (history.is_stopped && !is_return && record->value > 0 && age >= Duration(0) &&
           age < std::chrono::hours(1)) {
-        ++history.start_count;
+        ++(history.is_returned ? history.returned_start_count : history.start_count);
         history.last_start_ms = record->time_ms + kActionPeriod.count();
       }
       history.last_command_ms = record->time_ms;
-      history.is_stopped = !is_return && record->value == 0;
+      history.is_stopped = record->value == 0;
+      history.is_returned = is_return;
     } else if (record->kind == RecordKind::kOutcome) {
       history = before_command = Outcome{record->detail} == Outcome::kApplied ? history : before_command;
     }
@@ -85,7 +88,8 @@ void recall_starts(const EventLog& log, uint8_t index, const Sample& sample, Gua
   const bool is_dated = reading.is_driven || std::abs(reading.last_change_ms - history.last_command_ms) <=
                                                  2 * kActionPeriod.count();
   if (const int count = history.start_count - reading.starts_in_last_hour; count > 0 && is_dated) {
-    guard.recall_uncounted_starts(index, std::min(count, int{UINT8_MAX}), history.last_start_ms);
+    guard.recall_uncounted_starts(index, std::min(count + history.returned_start_count, int{UINT8_MAX}),
+                                  history.last_start_ms);
   }
 }
 
