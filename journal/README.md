@@ -157,6 +157,7 @@ overtaken starts with a status line that names its successor.
 - [rollout](rollout.md): Changing shares site by site while water flows, in an order that never overbooks a pipe.
 - [pilot-guide](pilot-guide.md): Choosing a storm and a speed for the tutorial's rehearsal.
 - [proof-before-a-removal](proof-before-a-removal.md): A historian is removed only with a proof that the others have its history.
+- [fallbacks-for-old-programs](fallbacks-for-old-programs.md): The commands no longer serve the programs of release 262807e.
 
 ## Decisions: Control room, statuses and alarms
 
@@ -325,6 +326,7 @@ overtaken starts with a status line that names its successor.
 - [restarts-keep-gate-shut](restarts-keep-gate-shut.md): A cut-off site that restarts every 4 minutes keeps its gate shut without limit.
 - [loans-flood-a-long-shared-pipe](loans-flood-a-long-shared-pipe.md): Loans still flood a long shared pipe.
 - [open-gate-before-a-storm](open-gate-before-a-storm.md): An open gate exceeds its share until a storm is declared.
+- [wide-weirs-kept-tanks-full](wide-weirs-kept-tanks-full.md): Wide movable weirs kept their tanks from draining.
 
 ## Bugs: Rain permits and cloudbursts
 
@@ -352,6 +354,7 @@ overtaken starts with a status line that names its successor.
 - [fifth-branch-of-rain](fifth-branch-of-rain.md): The fifth branch of a site ignored its own gauge.
 - [handover-in-light-rain](handover-in-light-rain.md): A handover in light rain flooded the street below a tank.
 - [zone-shared-by-two-networks](zone-shared-by-two-networks.md): A gauge of another network was listed as covering a site.
+- [stale-permit-after-a-gauge-restart](stale-permit-after-a-gauge-restart.md): A restart of the gauges gave a resting site a permit.
 
 ## Bugs: Commissioning
 
@@ -438,6 +441,11 @@ overtaken starts with a status line that names its successor.
 - [old-disk-without-control-block](old-disk-without-control-block.md): An old disk image restores a withdrawn file at a site without a control block.
 - [stamp-collision](stamp-collision.md): A controller drove another site's PLC whose stamp agreed in 11 bits.
 - [override-with-invalid-feedback](override-with-invalid-feedback.md): An override of a pump with an invalid feedback was acknowledged, and never applied.
+- [empty-well-cut-off-its-branches](empty-well-cut-off-its-branches.md): An empty wet well kept its branches off the mesh.
+- [failed-plc-test-erases-the-version](failed-plc-test-erases-the-version.md): A failed `--test-plc` erased the version in the PLC.
+- [first-sample-of-a-stopped-plc](first-sample-of-a-stopped-plc.md): The first sample from a stopped PLC counted as fresh.
+- [override-passes-for-control](override-passes-for-control.md): An override passed for control after a restart or a wake.
+- [plc-test-beside-a-shadow-controller](plc-test-beside-a-shadow-controller.md): `--test-plc` beside a shadow controller kept the site out of control for an hour.
 
 ## Bugs: Orders
 
@@ -529,6 +537,11 @@ overtaken starts with a status line that names its successor.
 - [outage-blocked-lockouts](outage-blocked-lockouts.md): After an outage in a storm, no lockout was confirmed for 10 to 20 minutes.
 - [replaced-override-called-unknown](replaced-override-called-unknown.md): The command of a replaced override ended with `unknown`, and the override then started.
 - [reused-account-name](reused-account-name.md): A new account could release the lockouts of a removed one with its name.
+- [backlog-of-refusals](backlog-of-refusals.md): An order stayed `pending` for half an hour, and a refused override could act.
+- [failover-repeated-an-override](failover-repeated-an-override.md): A command's failover repeated an override, waited too long, or did not happen.
+- [peer-override-listed-as-ended](peer-override-listed-as-ended.md): A historian whose clock is ahead listed its peer's running override as ended.
+- [proxy-error-on-the-page](proxy-error-on-the-page.md): The page showed a proxy's error as HTML, with no warning that the order may act.
+- [url-list-stopped-at-a-refused-login](url-list-stopped-at-a-refused-login.md): A list of URLs ended at a `watch` that had missed the account.
 
 ## Bugs: Site log and its delivery
 
@@ -619,6 +632,9 @@ overtaken starts with a status line that names its successor.
 - [period-index-in-postgres](period-index-in-postgres.md): On PostgreSQL, the report of a period read the whole store.
 - [watch-prefers-cut-off-store](watch-prefers-cut-off-store.md): `watch` preferred a store that hears no site to one that is catching up.
 - [wrong-historian-clock-spreads](wrong-historian-clock-spreads.md): One historian's wrong clock spread to every store and report.
+- [failover-hid-a-store](failover-hid-a-store.md): After a failover, `backup`, `export` and `report` missed a PostgreSQL store.
+- [full-disk-error-named-the-source](full-disk-error-named-the-source.md): With a full destination, `backup` and `restore` blamed the source.
+- [interrupted-backup-left-its-copy](interrupted-backup-left-its-copy.md): Each interrupted `backup` or `restore` left a copy of the store.
 
 ## Bugs: Meters and spill records
 
@@ -687,6 +703,12 @@ overtaken starts with a status line that names its successor.
 - [weather-of-merged-spills](weather-of-merged-spills.md): The return dropped a dry-weather spill that spills.csv listed.
 - [false-lead-of-an-ended-boot](false-lead-of-an-ended-boot.md): A historian's wrong clock moved a spill for good.
 - [clock-lead-lacked-transit](clock-lead-lacked-transit.md): A clock's measured lead was too low by the transit of its statuses.
+- [block-opened-by-an-unobserved-spill](block-opened-by-an-unobserved-spill.md): A 12/24 block that an unobserved spill opened counts a period late.
+- [ended-spill-read-as-spilling](ended-spill-read-as-spilling.md): A spill that ended in a PLC's outage read as spilling after it.
+- [isolated-samples-read-as-missing-level](isolated-samples-read-as-missing-level.md): Isolated samples of a PLC made a dry outfall unknown.
+- [long-uptime-hides-a-power-cut](long-uptime-hides-a-power-cut.md): A power cut of a PLC with a long uptime read as no spill.
+- [readings-of-another-sites-plc](readings-of-another-sites-plc.md): A site booked the meters of another site's PLC.
+- [two-coverages-in-one-report](two-coverages-in-one-report.md): One report had two coverages for an outfall.
 
 ## Bugs: Deployment
 
@@ -719,6 +741,8 @@ overtaken starts with a status line that names its successor.
 - [unwritable-historian-location](unwritable-historian-location.md): A `watch` that could not write `historian.location` exchanged no accounts.
 - [removal-during-an-outage](removal-during-an-outage.md): An account that was removed while the historian was down kept its access.
 - [withdrawn-file-of-the-directory](withdrawn-file-of-the-directory.md): `apply` could not return a site with a withdrawn file to control.
+- [apply-exits-before-a-site-follows](apply-exits-before-a-site-follows.md): `apply` exited 0 before a site followed its file.
+- [old-copy-needed-no-login](old-copy-needed-no-login.md): A copy from before the first account served the dashboard with no login.
 
 ## Bugs: Control room, statuses and alarms
 
@@ -760,6 +784,10 @@ overtaken starts with a status line that names its successor.
 - [acknowledgements-in-each-read](acknowledgements-in-each-read.md): Each read of the dashboard loaded every acknowledgement.
 - [statuses-behind-one-gateway](statuses-behind-one-gateway.md): With many sites behind one gateway, statuses were lost.
 - [pause-delays-crash-report](pause-delays-crash-report.md): A paused relay reported crashes late.
+- [short-alert-never-paged](short-alert-never-paged.md): A spill or flood that only two scrapes saw never paged.
+- [spill-in-a-controllers-outage-had-no-alarm](spill-in-a-controllers-outage-had-no-alarm.md): A spill in an outage of its controller had no alarm.
+- [unlogged-rain-read-as-exact](unlogged-rain-read-as-exact.md): Rain read as an exact 0 while its site could not log.
+- [unmetered-streets-read-as-dry](unmetered-streets-read-as-dry.md): The page said "streets 0 m³" during a flood without a meter.
 
 ## Bugs: Native plant and EPA SWMM
 
@@ -870,3 +898,5 @@ overtaken starts with a status line that names its successor.
 - [second-sigterm](second-sigterm.md): A browser test killed a dashboard that was exiting.
 - [shared-address-of-a-sample](shared-address-of-a-sample.md): Two tests of an upgrade could bind one address.
 - [tests-weakened-by-the-fixes](tests-weakened-by-the-fixes.md): Tests that the fixes made less strict.
+- [dropped-promises](dropped-promises.md): Promises that left the manual.
+- [known-issues-without-a-test](known-issues-without-a-test.md): Known issues that had no test.
