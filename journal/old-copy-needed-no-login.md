@@ -15,7 +15,7 @@ If the first exchange fails, it makes a second, of up to 7 s, before it listens,
 | Close whenever no historian answers | It hides the page that says that the historian has stopped. |
 | Remember the answer in the directory | The next copy would carry it. |
 
-**Cost.** Without accounts, a `watch` that starts while every historian is down listens 7 s later, and shows one sentence in place of the last state. Prometheus then pages `StormmeshWatchDown`, not `StormmeshHistorianDown`.
+**Cost.** Without accounts, a `watch` that starts while every historian is down listens at least 7 s later (a tester waited over 10 s in all), and shows one sentence in place of the last state. Prometheus then pages `StormmeshWatchDown`, not `StormmeshHistorianDown`.
 
 **What is left.** A `watch` that was answered before the first account, and by no historian since, shows the last state for 12 hours. A removal is missed in the same way.
 
