@@ -1,4 +1,5 @@
 // Which alarms stay listed and exported after their end.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "operations/dashboard/alarms.h"
@@ -56,10 +57,11 @@ TEST_F(ReturnedAlarms, AReturnedSpillIsExportedOnceItsSiteHasAnsweredOrIsUnreach
 TEST_F(ReturnedAlarms, EachSilentHistorianHasItsOwnSeries) {
   state_.store_alarms = {{StoreAlarmKind::kHistorianDown, kNoSite, 300'000}};
   state_.silent_historians = {"historian", "historian-3"};
-  for (const std::string name : {"active_alarm", "raised_alarm"}) {
+  for (const char* name : {"active_alarm", "raised_alarm"}) {
     for (const std::string& historian : state_.silent_historians) {
-      EXPECT_THAT(format_metrics(state_, city_),
-                  testing::HasSubstr(name + R"({alarm="historian_down",site=")" + historian + '"'));
+      EXPECT_THAT(
+          format_metrics(state_, city_),
+          testing::HasSubstr(fmt::format(R"({}{{alarm="historian_down",site="{}")", name, historian)));
     }
   }
 }
