@@ -35,3 +35,9 @@ They are summed, because an unrelated rule can divide the day. To take the `THEN
 
 **Tests.** The expected failure is now a case of `AShortScheduledBoostRaisesNoShare`. The boosts from 12:00 and from 0:05 were not run without the fix. The tester's script spills 96 m3 either way.
 `AnOutageAtTheModelsStartLowersNoShare` had a daily outage of 13 h, which is a boost of 11 h, and required the boost's shares. It now has one of 11 h 50 min, and one in a day of four states.
+
+## A regression of that fix (BL1)
+
+**Found by** its tester. A daily outage of 1 h at the start passed for the capacity once another rule divided the day into many states: `mesh` spilled 2,127 m3, for 0 before.
+Only four states get a trial run, so the rest counted for the outage. The higher flow must now last 8 h, and longer than the start's state and the tried states of a lower flow together.
+The tester's script spills 0 again, and ZR4's still 96. The case is in `AnOutageAtTheModelsStartLowersNoShare`, and was not run without the repair.

@@ -541,6 +541,12 @@ TEST(CommissioningTrial, AnOutageAtTheModelsStartLowersNoShare) {
         make_rule("Schedule", "TIME > 0", "TIMESERIES Schedule")}) {
     EXPECT_GE(compute_share_mlps(rules), expected_mlps) << rules;
   }
+  // Only some states of this day get a trial run.
+  std::string divided_day = make_outage("CLOCKTIME < 1:00");
+  for (int hour = 9; hour < 24; hour += 2) {
+    divided_day += make_rule("At" + std::to_string(hour), "CLOCKTIME = " + std::to_string(hour) + ":00", "1");
+  }
+  EXPECT_GE(compute_share_mlps(divided_day), expected_mlps);
   // A setting that no later event takes back is the plant's capacity.
   EXPECT_LT(compute_share_mlps(make_rule("Start", "TIME = 0", "0.5") + make_rule("Later", "TIME > 1", "0.4")),
             expected_mlps);

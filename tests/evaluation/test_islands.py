@@ -3,7 +3,8 @@ from pathlib import Path
 
 import pytest
 
-from test_regression_storms import DEFAULTS, POWER_LOSS, compute_mean_harm, find_failed_checks
+from test_regression_storms import (DEFAULTS, KNOWN_HARM, POWER_LOSS, compute_mean_harm, find_failed_checks,
+                                    report_known_harm)
 
 # Each `start_s` counts from the peak of the rain.
 AFTER_THE_STORM_S = 7 * 3600
@@ -16,6 +17,13 @@ def test_an_island_with_a_small_root_adds_no_dry_weather_overflow(tmp_path: Path
     runs = [find_failed_checks(tmp_path, "interceptor-gates/60/5322/heavy", DEAD_INLET, seed_offset=offset)
             for offset in range(12)]
     assert compute_mean_harm(runs, {"flooding": 6}).get("flooding", 0) <= 1.5
+
+
+@KNOWN_HARM
+def test_known_harm_behind_a_dead_relay(tmp_path: Path) -> None:
+    crash = DEAD_INLET | {"sites": ["I1"], "start_s": -7200}
+    report_known_harm([find_failed_checks(tmp_path, "offline-tanks/60/5165/heavy", crash, seed_offset=offset)
+                       for offset in range(4)], {"dry-overflow": 80})
 
 
 def test_an_island_with_a_small_root_does_no_harm_at_its_safe_depths(tmp_path: Path) -> None:

@@ -16,9 +16,8 @@ constexpr double kDayS = 86'400;
 constexpr double kHorizonS = 7 * kDayS;
 // Each state costs one trial run.
 constexpr size_t kMaxStateCount = 4;
-// A daily boost is a daily outage of the remaining hours, so the greater part of the day decides.
-constexpr double kMinDailyDurationS = kDayS / 2 + 1;
-constexpr double kMinDurationS = kHorizonS / 3;
+// A flow that lasts under a third of the schedule's period, such as a flush, is not the network's capacity.
+constexpr double kMinPeriodFraction = 1.0 / 3;
 // The clock of a state is this soon after its event, since only the first day's clock times are events.
 constexpr int64_t kMaxOffsetMs = 600'000;
 
@@ -70,8 +69,12 @@ bool is_schedule_daily(const Model& model) {
 
 }  // namespace
 
+int64_t get_daily_start_duration_ms(const Model& model) {
+  return is_schedule_daily(model) ? list_event_times_ms(model)[1] : 0;
+}
+
 int64_t get_min_capacity_duration_ms(const Model& model) {
-  return std::llround(1000 * (is_schedule_daily(model) ? kMinDailyDurationS : kMinDurationS));
+  return std::llround(1000 * kMinPeriodFraction * (is_schedule_daily(model) ? kDayS : kHorizonS));
 }
 
 std::vector<ScheduleState> list_schedule_states(const Model& model) {
@@ -89,6 +92,7 @@ std::vector<ScheduleState> list_schedule_states(const Model& model) {
   for (const size_t last_index : indices) {
     ScheduleState& state = states.emplace_back();
     state.duration_ms = get_duration_ms(last_index);
+    state.recurs_daily = is_schedule_daily(model) && times_ms[last_index] < std::llround(1000 * kDayS);
     total_ms += state.duration_ms;
     for (size_t index = 0; index <= last_index; ++index) {
       // The second day begins at the clock time of state 0, which may be shorter than kMaxOffsetMs.
