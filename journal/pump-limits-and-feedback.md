@@ -34,7 +34,7 @@ A run signal in the control block would be exact, but is a new version of that b
 ## A pump that has already lowered the level (YO3)
 
 That rule missed a pump that lowers the level below its start depth before the next decision, and a tester stopped one after 6 s.
-A takeover now also waits 20 s after a level that moves by over two standard deviations of noise, and is within one such step and four deviations of the start depth.
+A takeover now also waits 20 s after a level that moves by over two standard deviations of noise, and was within one such step and four deviations of the start depth.
 The tester's four runs then lasted 137 to 138 s. `ATakeoverDoesNotStopAPumpThatHasLowered...` and `ATakeoverKeepsTheMinimumRun...` fail without the fix.
 
 | option, judged by reasoning | why not |
@@ -42,7 +42,10 @@ The tester's four runs then lasted 137 to 138 s. `ATakeoverDoesNotStopAPumpThatH
 | Lower the depth of the first rule by a margin | A slowly rising level uses up the 20 s before the pump starts. |
 | Never take over within that margin | An acknowledged override to stop would leave a steady well to the hardware, which may start the pump an hour later. |
 
-**Cost.** A takeover near the start depth can come 20 s later or more, and the hardware may start the pump meanwhile.
+**The first version was a regression (BK1).** It added the step to the higher of two readings, which counts a steady rise twice. A tester's override to stop was acknowledged up to 12 cm under the start depth, and the pump then started.
+The step is now added to the earlier reading, with more only after a surge. `AnOverrideKeepsAPumpOffWhileTheLevelRises...` fails without that.
+
+**Cost.** A takeover within about four deviations of the start depth can come 20 s later or more. The hardware may start the pump meanwhile, also under an override to stop, and the pump then has its minimum run.
 
 **What no fix can cover.** If the level has moved by less than its noise, the readings are those of a pump at rest until the feedback rises. Only a run signal would tell them apart
 (`KnownBugATakeoverStopsAPumpWhoseStartIsWithinTheNoiseOfTheLevel`).

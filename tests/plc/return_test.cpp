@@ -227,6 +227,40 @@ TEST_F(LateFeedbackTest, KnownBugATakeoverStopsAPumpWhoseStartIsWithinTheNoiseOf
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(run_time, actuators[0].limits.min_run), "min_run");
 }
 
+TEST_F(ReturnTest, AnOverrideKeepsAPumpOffWhileTheLevelRisesSteadilyTowardItsStartDepth) {
+  for (int second = 0; second < 10; ++second) {
+    medium.erase();
+    create_station();
+    config.mode = SiteMode::kLocal;
+    plc->level_m = 1 + 0.008F * static_cast<float>(second);
+    boot_controller();
+    run_for(120s);
+    const auto fill_well = [&](float level_m) {
+      run_until(1h, [&] { return (plc->level_m += 0.0008F) > level_m; });
+    };
+    fill_well(1.36F);
+    store_override(0, 0);
+    fill_well(2);
+    EXPECT_EQ(plc->pumps[0].start_count, 0) << second;
+  }
+}
+
+TEST_F(ReturnTest, KnownBugAnOverrideToRunHoldsAPumpOffWhileTheLawHasControl) {
+  create_station();
+  static constexpr ControlTuning kTuning{.rest_delay_s = 0};
+  config.tuning = &kTuning;
+  config.parent_index = kNoNeighbour;
+  config.rain = {};
+  plc->pumps[0].counted_starts_ms.assign(5, plc->now_ms);
+  start_driven_pumps();
+  plc->level_m = kDryLevelM;
+  run_for(120s);
+  ASSERT_FALSE(plc->pumps[0].is_running);
+  plc->level_m = 1.6F;
+  run_for(120s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(plc->pumps[0].is_running), "is_running");
+}
+
 TEST_F(ReturnTest, AnOverrideTakesOverAPumpAtASteadyLevelJustUnderItsStartDepth) {
   create_station();
   config.mode = SiteMode::kLocal;

@@ -110,11 +110,13 @@ std::optional<Command> Guard::validate_request(uint8_t actuator_index, const Req
 }
 
 // A pump that the hardware starts can lower the level below its start depth before the next decision. That is
-// possible if the level moves by more than noise, and is within one such step of the start depth.
+// possible if the level moves by more than noise, and was within one such step of the start depth.
 void Guard::record_depth(const Sample& sample) {
   const float previous_m = sample_time_ms_ == kNeverMs ? sample.depth_m : depth_m_;
   const float step_m = std::max(rise_m_, std::fabs(sample.depth_m - previous_m));
-  const float max_peak_m = std::max(previous_m, sample.depth_m) + step_m + 4 * config_.sensor_noise_m;
+  // The step does not bound the inflow if that has surged since the last decision.
+  const float surge_m = std::max(0.0F, sample.depth_m - previous_m - rise_m_ - 8 * config_.sensor_noise_m);
+  const float max_peak_m = previous_m + step_m + surge_m + 4 * config_.sensor_noise_m;
   for (size_t index = 0; index < sample.actuators.size(); ++index) {
     const ActuatorReading& reading = sample.actuators[index];
     const float start_depth_m = config_.actuators[index].start_depth_m;
