@@ -32,6 +32,7 @@ A shadow site only observes its control block, so a lockout stayed `pending` unt
 If the mark is later than its file, it boots again with the control block, and without the right to drive, as with any other withdrawn file.
 
 The historian's answer alone does not suffice: the later file may be in shadow mode too, at a PLC that must get no write. A mark shows that a controller or a test has written there.
+So lockouts still wait for `apply` if the PLC has lost its mark too.
 The cost is that an old shadow image writes its boot count to such a PLC, even if the site has gone back to shadow mode.
 
 `test_a_site_with_an_old_image_from_shadow_mode_takes_lockouts_and_does_not_drive` fails without the fix, and the tester's script exits 0 with it.

@@ -16,4 +16,7 @@ The first version broke `HoldAcrossRestartsWhileTheFeedbackIsDead` with 7 starts
 
 **Cost.** A boot reads its ring up to twice more for each driven actuator that has had an override. With a new disk, a site whose driven actuators are all overridden hands over until its first grant.
 
+**What remains (BK3).** A trip by the watchdog logs no return, so after one the boot still takes the pump for the law's (`KnownBugARestartInAnOverrideKeepsAPump...`).
+The tester suggests counting a `hardware_trip` record as a return. We did not try that.
+
 **Tests.** `ARestartInAnOverrideLeavesNoWait...` and `APumpThatAnOverrideDrivesAtTheEndOfARest...` fail without the fix. Both of the tester's scripts exit 0 with it.

@@ -24,5 +24,5 @@ The tests are `AnOverrideLeavesNoWaitForStartsThatTheOwnOperationHasUsed` and `A
 
 **What a tester then found (YO2).** An override that arrived within the minimum rest still took the pump over stopped, for 529 s. It now leaves any pump without a start to the hardware (`AnOverrideToRunInTheRest...`, which failed before).
 A long override that had run the pump dry with its last start still held it off until the flood level. Such a pump now returns after its minimum rest, if the law would leave it to the hardware anyway.
-The override takes it over again once the hardware has started it. While the law has control, a return must keep the limit on starts, so the pump is still held off, as a tester showed (`KnownBugAnOverrideToRunHoldsAPumpOff...`). We did not try to change that.
+The override takes it over again once the hardware has started it. While the law has control, a return must keep the limit on starts, so the pump is still held off until the float trips. A tester showed that (BK2), and that the law alone kept the same well under its limit (`KnownBugAnOverrideToRunHoldsAPumpOff...`). We did not try to change that.
 `AnOverrideToRunReturnsAPumpAfterItsLastStart` fails without this, and the tester's script exits 0.

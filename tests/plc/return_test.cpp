@@ -118,6 +118,23 @@ TEST_F(ReturnTest, ARestartInAnOverrideLeavesNoWaitForStartsThatTheOwnOperationH
   }
 }
 
+TEST_F(ReturnTest, KnownBugARestartInAnOverrideKeepsAPumpThatTheWatchdogHadTakenFromTheLaw) {
+  create_station();
+  config.rain = {};
+  boot_controller();
+  ASSERT_TRUE(run_until(60s, [&] { return plc->pumps[0].is_driven; }));
+  plc->advance_time(600s);
+  plc->pumps[0].counted_starts_ms.assign(6, plc->now_ms);
+  boot_controller();
+  run_for(120s);
+  ASSERT_FALSE(plc->pumps[0].is_driven);
+  store_override(0, 0, 60s);
+  run_for(35s);
+  boot_controller();
+  run_for(90s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(plc->pumps[0].is_driven), "is_driven");
+}
+
 TEST_F(ReturnTest, AnOverrideToRunDoesNotKeepAPumpWithoutStartsFromItsOwnStart) {
   create_station();
   config.mode = SiteMode::kLocal;
