@@ -21,6 +21,9 @@ Behind a dead inlet. The depths are at a true gauge after 48 h. The flows are th
 **What failed.** Twice the dry-weather flow and 5 L/s, with no head, left weirs of 1.5 and 2 m as full as after the shower: the noise is then half of the head. With 2 cm more they drained, but the weir of 0.3 m still broke P4.
 
 **Cost.** The first row is worse, though the audit found no violation in that run.
+A tester then found a regression (BL2, BL3): a cut-off weir now needs less error to stop draining. At 0.5 m of width, 20 L/s and a gauge 1 cm high, 1,219 m3 remain after 78 h, for none before.
+At 3 cm high, 4 of the tester's 72 cases fill and overflow about 3,000 m3 in dry weather within 84 h, for none before. `test_a_weir_whose_gauge_reads_1_cm_high_drains_when_cut_off` is an expected failure.
+Metering only cut-off weirs as before, by the straight line and the old switch, drains that case, and fills the one of 8 L/s at a true gauge again. It was built too late to run the suites, and is not applied.
 
 ## What remains
 
