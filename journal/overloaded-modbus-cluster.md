@@ -22,3 +22,17 @@ An earlier note held that the datagrams' replay protection fixes the speed. It d
 **Cost.** A Modbus run whose log never arrives ends up to 90 s later. A machine that cannot keep even speed 20 gains nothing.
 
 **Tests.** `test_machine_that_cannot_keep_up_with_modbus_does_not_call_p2_broken` is unchanged but for its mark as an expected failure, and was seen to fail with the old programs. `RunClockTest.RunsAtTheDrainSpeedAfterItsSlowdown` checks the clock.
+
+## A fault long after the run's end skipped the slowdown (BS3)
+
+**Found by** a tester of that fix, with a crash at 25,000 s in a run of one hour: P2 was `BROKEN` in 4 of 7 overloaded runs.
+
+**Cause.** The slowdown was computed from every fault of the scenario. The launcher's timeout counts only those that have started, so it expired first.
+
+**Fix.** `find_drain_deadline_ms` iterates to the first time at which the launcher's condition holds, and the slowdown precedes that time. A scenario without so late a fault keeps its clock.
+
+**Result.** The tester's script had P2 broken in 4 of 4 runs with the old computation, and in 0 of 8 with the new one.
+
+**Cost.** If a log never arrives and `--wait-s` lasts into such a fault, the launcher waits for that fault at speed 20, for at most 20 real minutes in all.
+
+**Test.** `FaultSchedule.OnlyFaultsThatStartBeforeTheDrainDeadlineExtendIt` was seen to fail with the old computation.

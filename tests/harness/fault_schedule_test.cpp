@@ -30,6 +30,17 @@ TEST(FaultSchedule, OverlappingFaultsKeepASiteDownUntilTheLastEnds) {
   EXPECT_EQ(schedule.find_last_end_ms(15'000), 30'000);
 }
 
+TEST(FaultSchedule, OnlyFaultsThatStartBeforeTheDrainDeadlineExtendIt) {
+  const std::vector faults{make_fault(FaultKind::kCrash, 150, 20, {1}),
+                           make_fault(FaultKind::kCrash, 260, 30, {1}),
+                           make_fault(FaultKind::kCrash, 390, 100'000, {1})};
+  const FaultSchedule schedule(faults);
+  EXPECT_EQ(schedule.find_drain_deadline_ms(10'000, 100'000), 110'000);
+  EXPECT_EQ(schedule.find_drain_deadline_ms(100'000, 100'000), 390'000);
+  EXPECT_EQ(schedule.find_drain_deadline_ms(300'000, 100'000), 400'000 + 6 * 3'600'000)
+      << "the overrun limit";
+}
+
 TEST(FaultSchedule, RollbackHasASnapshotUnlessItPredatesTheRun) {
   const std::vector faults{make_fault(FaultKind::kDiskRollback, 100, 5, {0}, 40),
                            make_fault(FaultKind::kDiskRollback, 100, 5, {1}, 101)};

@@ -150,6 +150,14 @@ int64_t FaultSchedule::find_recovery_ms(int64_t storm_end_ms, int64_t now_ms) co
                     storm_end_ms + kMaxFaultOverrunMs);
 }
 
+int64_t FaultSchedule::find_drain_deadline_ms(int64_t storm_end_ms, int64_t timeout_ms) const {
+  int64_t deadline_ms = storm_end_ms;
+  while (deadline_ms < find_recovery_ms(storm_end_ms, deadline_ms) + timeout_ms) {
+    deadline_ms = find_recovery_ms(storm_end_ms, deadline_ms) + timeout_ms;
+  }
+  return deadline_ms;
+}
+
 int64_t FaultSchedule::find_last_end_ms(int64_t time_ms) const {
   int64_t last_end_ms = 0;
   for (const Fault& fault : faults_) {

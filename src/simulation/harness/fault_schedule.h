@@ -102,6 +102,8 @@ class FaultSchedule {
   // When the drain timeout starts: after the storm and the faults that have begun by `now_ms`, within a
   // bound.
   int64_t find_recovery_ms(int64_t storm_end_ms, int64_t now_ms) const;
+  // The first time that is `timeout_ms` past find_recovery_ms of that time. Later faults do not count.
+  int64_t find_drain_deadline_ms(int64_t storm_end_ms, int64_t timeout_ms) const;
 
  private:
   ControllerFaults get_site_faults(SiteIndex site, int64_t time_ms) const;

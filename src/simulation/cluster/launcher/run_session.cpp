@@ -31,8 +31,7 @@ constexpr int64_t kWaitNoticeUs = 5'000'000;
 // keep.
 uint32_t find_slowdown_s(const RunPlan& plan) {
   constexpr int64_t kSlowDrainMs = 1'800'000;
-  const int64_t timeout_ms =
-      plan.schedule.find_recovery_ms(plan.get_duration_ms(), INT64_MAX) + kDrainTimeoutMs;
+  const int64_t timeout_ms = plan.schedule.find_drain_deadline_ms(plan.get_duration_ms(), kDrainTimeoutMs);
   return plan.options.uses_modbus ? (timeout_ms - kSlowDrainMs) / 1000 : 0;
 }
 
