@@ -27,4 +27,17 @@ It is reproduced by `PeerCopyTest.KnownBugALevelThatArrivesOutOfOrderIsCopiedAft
 
 **Cause.** The cursor that follows the present has passed such a level, and the other one follows the horizon. It needs two faults, since the gateways send each status to every historian.
 
-**Not fixed,** and no change was tried. Rewinding the first cursor would only shorten the time, and would read every level of a storm once more for each rewind. Numbering the levels by arrival needs a change of the schema.
+**Not fixed.** Three changes were built and measured in the fixture of `PeerCopyTest`, once each: SQLite, a round trip of 300 ms, and 30 levels a second, as from 2,400 sites in a storm.
+Three levels reached one historian 20, 120 and 600 s after their dates. A dash means that the level was not copied within the run's 10 minutes. The last column is for 14 acknowledgements of alarms.
+
+| change | copied after, s | both directions, kbit/s | acknowledgement copied after, mean and maximum, s |
+| --- | --- | --- | --- |
+| none | -, -, - | 22 | 3.8, 6.3 |
+| one more cursor, 180 s behind the present | 169, 69, - | 31 | 6.0, 10.5 |
+| three more, 30, 120 and 480 s behind | 16, 16, - | 51 | 9.5, 15.8 |
+| rewind the first cursor to the horizon each minute | 48, 48, 48 | 3,120 | 5.3, 9.5 |
+
+None was kept. More cursors miss the later levels, and lengthen each pass. An acknowledgement then has one copy for longer, and its loss needs only one fault. The rewind takes 140 times the traffic, in every storm, and still leaves a minute.
+
+**Not built.** Numbering the levels by arrival need not change the schema, as was thought: a peer's boot restarts the copy at its horizon, so a list in memory would do.
+It needs a new request between historians, and a rule for peers that lack it.
