@@ -16,7 +16,7 @@ The first version broke `HoldAcrossRestartsWhileTheFeedbackIsDead` with 7 starts
 
 **Cost.** A boot reads its ring up to twice more for each driven actuator that has had an override. With a new disk, a site whose driven actuators are all overridden hands over until its first grant.
 
-**What remains (BK3).** A trip by the watchdog logs no return, so after one the boot still takes the pump for the law's (`KnownBugARestartInAnOverrideKeepsAPump...`).
-The tester suggests counting a `hardware_trip` record as a return. We did not try that.
+A second tester showed that a trip by the watchdog logs no return (BK3). The actuator's `hardware_trip` record now counts as one, and `ARestartInAnOverrideReturnsAPump...` failed before.
+That record names only one actuator, so a site's others are not covered. Counting it for all would be wrong after a float's trip, which leaves a running pump driven.
 
 **Tests.** `ARestartInAnOverrideLeavesNoWait...` and `APumpThatAnOverrideDrivesAtTheEndOfARest...` fail without the fix. Both of the tester's scripts exit 0 with it.

@@ -118,7 +118,7 @@ TEST_F(ReturnTest, ARestartInAnOverrideLeavesNoWaitForStartsThatTheOwnOperationH
   }
 }
 
-TEST_F(ReturnTest, KnownBugARestartInAnOverrideKeepsAPumpThatTheWatchdogHadTakenFromTheLaw) {
+TEST_F(ReturnTest, ARestartInAnOverrideReturnsAPumpThatTheWatchdogHadTakenFromTheLaw) {
   create_station();
   config.rain = {};
   boot_controller();
@@ -132,7 +132,7 @@ TEST_F(ReturnTest, KnownBugARestartInAnOverrideKeepsAPumpThatTheWatchdogHadTaken
   run_for(35s);
   boot_controller();
   run_for(90s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(plc->pumps[0].is_driven), "is_driven");
+  EXPECT_FALSE(plc->pumps[0].is_driven);
 }
 
 TEST_F(ReturnTest, AnOverrideToRunDoesNotKeepAPumpWithoutStartsFromItsOwnStart) {

@@ -27,7 +27,7 @@ inline bool was_taken_by_override(const EventLog& log, uint8_t actuator_index,
     return false;
   }
   bool has_override = reading.orders.get_running_override_id() != 0;
-  bool has_law_setting = false;  // Since the last return.
+  bool has_law_setting = false;  // Since the last return or trip.
   LogCursor cursor = log.find_replay_cursor();
   SectorBuffer buffer;
   while (const std::optional<Record> record = log.read_required_record(cursor, &buffer)) {
@@ -35,6 +35,9 @@ inline bool was_taken_by_override(const EventLog& log, uint8_t actuator_index,
       const Reason reason{record->detail};
       has_override |= reason == Reason::kOverride;
       has_law_setting = reason < Reason::kSafety || (has_law_setting && reason != Reason::kHardware);
+    } else if (record->kind == RecordKind::kAlarm && AlarmCode{record->detail} == AlarmCode::kHardwareTrip &&
+               record->amount != 0 && record->asset == actuator_index) {
+      has_law_setting = false;
     }
   }
   return has_override && !has_law_setting;
