@@ -285,6 +285,8 @@ overtaken starts with a status line that names its successor.
 - [leads-from-outside-tests](leads-from-outside-tests.md): Leads from the tests from outside at c8044460.
 - [resume-test-counted-on-the-radio](resume-test-counted-on-the-radio.md): The test of a resumed run depended on the radio's draws.
 - [deployment-on-real-disks](deployment-on-real-disks.md): The check of 2,400 sites on seven machines, through power losses; where its time goes, and what fails under more load.
+- [final-check-at-full-size](final-check-at-full-size.md): The last check of 2,400 sites, after the last fix.
+- [seeded-tests-of-returns](seeded-tests-of-returns.md): The seeded tests of returns on new seeds.
 
 ## Bugs: Control law
 

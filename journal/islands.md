@@ -103,7 +103,7 @@ With 46 cities the rows of 3% and of the inlet had moved by 4 points the other w
 | also in rain under 10 mm/h | 0 | 0 |
 
 **Cost.** With unrestricted storage and a dead relay, `offline-tanks/60/5165/heavy` now overflows 13 to 34 m3 with each of four radio seeds; just before this change, one of them overflowed 12.
-That was found afterwards and is not traced: `test_known_harm_behind_a_dead_relay`. The defaults do no harm there. The saving changes within the scatter. In `benchmarks/failures.py --seeds 5001-5023`, the saving that is kept goes from 98.5 to 97.7% with a dead inlet, from 93.4 to 93.8% with a dead relay, and from 85.0 to 85.6% with 10% dead.
+That was found afterwards and is not traced: `test_known_harm_behind_a_dead_relay`. The defaults do no harm there. A tester found the saving 1.7% lower over 107 towns with a dead inlet, and one town's spill between two storms at 2,124 m3 for 1,156 (BL5). In `benchmarks/failures.py --seeds 5001-5023`, the saving that is kept goes from 98.5 to 97.7% with a dead inlet, from 93.4 to 93.8% with a dead relay, and from 85.0 to 85.6% with 10% dead.
 In 35 other cities with a dead inlet and unrestricted storage, neither law did harm. With either, one or two seeds of 5322 flood up to 4 m3.
 
 **Test.** `test_an_island_with_a_small_root_adds_no_dry_weather_overflow`, which was the expected failure, and now allows no overflow.

@@ -541,6 +541,9 @@ TEST(CommissioningTrial, AnOutageAtTheModelsStartLowersNoShare) {
         make_rule("Schedule", "TIME > 0", "TIMESERIES Schedule")}) {
     EXPECT_GE(compute_share_mlps(rules), expected_mlps) << rules;
   }
+  // KnownBugADailyOutageOfOverHalfTheDayPassesForTheCapacity
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(compute_share_mlps(make_outage("CLOCKTIME < 13:00")), expected_mlps),
+                          "expected_mlps");
   // Only some states of this day get a trial run.
   std::string divided_day = make_outage("CLOCKTIME < 1:00");
   for (int hour = 9; hour < 24; hour += 2) {

@@ -224,7 +224,7 @@ def test_known_harm_of_long_loss_bursts(tmp_path: Path) -> None:
     runs = [find_failed_checks(tmp_path, "old-town/120/880040/cells", control=DEFAULTS,
                                radio={"burst_s": 30.0}, seed_offset=offset) for offset in range(28)]
     assert sum(run.get("dry-overflow", 0) > 200 for run in runs) <= 2, runs
-    report_known_harm([compute_mean_harm(runs, {"storage": 8000, "dry-overflow": 600})],
+    report_known_harm([compute_mean_harm(runs, {"storage": 8000, "dry-overflow": 400})],
                       {"storage": 600, "dry-overflow": 40})
 
 
