@@ -93,6 +93,17 @@ def check_overrides(record: Record, findings: Findings) -> None:
                 or (is_due and read["setting"] == order["setting"] and not read["lockout_ids"])), order, read)
 
 
+def check_executed_overrides(record: Record, findings: Findings) -> None:
+    """After an override's acknowledgement, the PLC's last override is neither 0 nor an earlier one."""
+    reads = group_by(record.events["plc"], lambda read: str(read["asset"]))
+    overrides = list_orders(record, "override", "acknowledged")
+    for order in overrides:
+        earlier_ids = {0, *(other["id"] for other in overrides if other["time_ms"] < order["sent_ms"])}
+        for read in reads[order["asset"]]:
+            if read["sent_ms"] >= order["time_ms"]:
+                findings.check("order.override_executed", read["override_id"] not in earlier_ids, order, read)
+
+
 def check_stored_orders(record: Record, findings: Findings) -> None:
     """Both stores end with each acknowledged order as acknowledged, and with each pending lockout."""
     for store in record.events["stored_orders"]:
@@ -129,6 +140,21 @@ def check_shown_lockouts(record: Record, findings: Findings) -> None:
                     delays_ms[-1] <= max_delay_ms and released_ms > start_ms), "watch", state["watch"],
                     "shows", order_id, "at", state["sent_ms"], "released at", released_ms)
     findings.add_note("s at most for which a page showed a released lockout", max(delays_ms) // 1000)
+
+
+def check_listed_lockouts(record: Record, findings: Findings) -> None:
+    """A page that lacks no site lists each lockout that is acknowledged and unreleased: at once if its
+    historian has started since, and otherwise after the time that detects a partition."""
+    max_delay_ms = CUT_OFF_MS + 1000 * STALL_TIMEOUT_S * record.get_speed()
+    lockouts = [(order, release["sent_ms"] if (release := find_next_order(record, order)) else math.inf)
+                for order in list_orders(record, "lockout", "acknowledged")]
+    for state in (state for state in list_live_states(record) if not state["missing_sites"]):
+        start_ms = record.find_last_start_ms(f"historian-{state['watch'] + 1}", state["sent_ms"])
+        due_ms = max(start_ms, state["sent_ms"] - max_delay_ms)
+        for order, end_ms in lockouts:
+            if order["time_ms"] < due_ms and state["time_ms"] < end_ms:
+                findings.check("viewer.lockout_listed", order["id"] in state["open_lockout_ids"], "watch",
+                               state["watch"], "at", state["sent_ms"], "omits", order)
 
 
 def check_shown_spills(record: Record, findings: Findings) -> None:

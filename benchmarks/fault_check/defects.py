@@ -81,6 +81,16 @@ def run_override_late(record: Record) -> None:
                                     setting=order["setting"])
 
 
+def clear_override_ids(record: Record) -> None:
+    for read in record.events["plc"]:
+        read["override_id"] = 0
+
+
+def clear_listed_lockouts(record: Record) -> None:
+    for state in client_rules.list_live_states(record):
+        state["open_lockout_ids"] = []
+
+
 def get_last_state(record: Record) -> Event:
     return client_rules.list_live_states(record)[-1]
 
@@ -189,11 +199,13 @@ DEFECTS: dict[str, Defect] = {
     "order.lockout_latched": lambda record: find_latched_read(record).update(lockout_ids=[]),
     "order.lockout_still": lambda record: find_latched_read(record).update(position=2),
     "order.override": run_override_late,
+    "order.override_executed": clear_override_ids,
     "order.release_final": lambda record: record.events["plc"][-1].update(
         lockout_ids=[get_released_id(record)]),
     "program.keeps_running": lambda record: record.events["exits"][0].update(statuses=[1]),
     "viewer.lockout_in_force": lambda record: get_last_state(record).update(
         orders_in_force=[[get_released_id(record), "lockout"]]),
+    "viewer.lockout_listed": clear_listed_lockouts,
     "viewer.own_release": show_own_release_in_force,
     "viewer.spill_not_doubled": lambda record: get_last_state(record).update(
         spills=[{**spill, "total_ml": spill["total_ml"] + 1} for spill in get_last_state(record)["spills"]]),

@@ -21,6 +21,7 @@ CHECKS: list[Check] = [
     log_rules.check_sequences, log_rules.check_commands, log_rules.check_conservation,
     client_rules.check_lockouts, client_rules.check_releases, client_rules.check_overrides,
     client_rules.check_stored_orders, client_rules.check_shown_lockouts, client_rules.check_shown_spills,
+    client_rules.check_executed_overrides, client_rules.check_listed_lockouts,
     client_rules.check_logins, client_rules.check_exits]
 
 
