@@ -1,54 +1,62 @@
 # The state of every known bug
 
 The ids are those of `../shared/KNOWN_BUGS.md`, and those of the later finds TC, TL and TT, which have an entry each ([leads](leads-from-outside-tests.md)).
-XC, XK and XT are those of the third round of testers. VC, VO, VR, VS, WB, YK, YO, YR, YS and ZR are the finds of the testers of the fixes, who also listed [weaker tests](tests-weakened-by-the-fixes.md).
+XC, XK and XT are those of the third round of testers, and AC, AK and AT of the fourth. VC, VO, VR, VS, WB, YK, YO, YR, YS, ZR, BK, BL, BO, BR, BS, CR20 and CR21 are the finds of the testers of the fixes, who also listed [weaker tests](tests-weakened-by-the-fixes.md).
 The [README](../README.md#known-issues) describes the open ones. "Script" means an expected failure in [open_bugs.csv](../tests/known_bugs/open_bugs.csv), which gives the test of each id.
 A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of them is. Semicolons separate ids in the order of their entries.
 
 | ids | state | test or entry |
 | --- | --- | --- |
-| CL6, CL12 | attempted and not landed | script; the fix flips two harm tests: [slow-renewal-in-a-deep-sewer](slow-renewal-in-a-deep-sewer.md), [dead-gauge-kept-a-permit](dead-gauge-kept-a-permit.md) |
-| CL7, MP6, MP3, R3's rest | not attempted | script or expected failure; [open-limits-of-a-site](open-limits-of-a-site.md), [open-limits-of-returns](open-limits-of-returns.md) |
-| CT2's rest, CT4, CT5's rest, CT10, CT12, CT13's rest, CT15, CT23, PF5 | not attempted again | expected failures; see the README |
+| CL6, CL12 | fixed | [slow-renewal-in-a-deep-sewer](slow-renewal-in-a-deep-sewer.md), [dead-gauge-kept-a-permit](dead-gauge-kept-a-permit.md) |
+| AK1, AK5; AK2; AK4, AK6; AK3, AC12, BR3; YK7; BK1 | fixed | [long-uptime-hides-a-power-cut](long-uptime-hides-a-power-cut.md), [plc-test-beside-a-shadow-controller](plc-test-beside-a-shadow-controller.md), [override-passes-for-control](override-passes-for-control.md), [undated-water](undated-water.md), [second-plc-test-skips-an-epoch](second-plc-test-skips-an-epoch.md), [pump-limits-and-feedback](pump-limits-and-feedback.md) |
+| AC1, AC10; AC2, AC3, AC4, BO1; AC5; OR5; KL2 | fixed | [proxy-error-on-the-page](proxy-error-on-the-page.md), [failover-repeated-an-override](failover-repeated-an-override.md), [peer-override-listed-as-ended](peer-override-listed-as-ended.md), [backlog-of-refusals](backlog-of-refusals.md), [old-copy-needed-no-login](old-copy-needed-no-login.md) |
+| AC6; AC7, BR5; AC8; AC9; YR6; BR1; BR2 | fixed | [unmetered-streets-read-as-dry](unmetered-streets-read-as-dry.md), [short-alert-never-paged](short-alert-never-paged.md), [historian-down-had-no-name](historian-down-had-no-name.md), [unlogged-rain-read-as-exact](unlogged-rain-read-as-exact.md), [replica-alarm-after-an-outage](replica-alarm-after-an-outage.md), [isolated-samples-read-as-missing-level](isolated-samples-read-as-missing-level.md), [renamed-outfall-in-returns](renamed-outfall-in-returns.md) |
+| AT1; AT2; AT3; LM8, BS3; BS1; BL1; BL4 | fixed | [full-disk-error-named-the-source](full-disk-error-named-the-source.md), [interrupted-backup-left-its-copy](interrupted-backup-left-its-copy.md), [failover-hid-a-store](failover-hid-a-store.md), [overloaded-modbus-cluster](overloaded-modbus-cluster.md), [record-given-up-after-an-hour](record-given-up-after-an-hour.md), [scheduled-boost-passes-for-capacity](scheduled-boost-passes-for-capacity.md), [islands](islands.md) |
+| AC11, CR21; BR4; BK3; ZR2; ZR4; CT23 | partly fixed | expected failures, but for BK3; [spill-in-a-controllers-outage-had-no-alarm](spill-in-a-controllers-outage-had-no-alarm.md), [ended-spill-read-as-spilling](ended-spill-read-as-spilling.md), [override-passes-for-control](override-passes-for-control.md), [restart-with-a-dead-feedback](restart-with-a-dead-feedback.md), [scheduled-boost-passes-for-capacity](scheduled-boost-passes-for-capacity.md), [islands](islands.md) |
+| BL2, BL3; BL5; BO2; CR20 | open; regressions of fixes that stay, since the old bugs were worse | expected failures, but for BL5's lower saving; [wide-weirs-kept-tanks-full](wide-weirs-kept-tanks-full.md), [islands](islands.md), [failover-repeated-an-override](failover-repeated-an-override.md), [spill-in-a-controllers-outage-had-no-alarm](spill-in-a-controllers-outage-had-no-alarm.md) |
+| AK7; BK2 | not attempted; open | expected failures; [stale-permit-after-a-gauge-restart](stale-permit-after-a-gauge-restart.md), [pump-limits-at-a-return](pump-limits-at-a-return.md) |
+| BS2 | a dropped promise, which no page states | [dropped-promises](dropped-promises.md) |
+| a level that arrives out of order | attempted and failed | expected failure; [late-and-future-levels](late-and-future-levels.md) |
+| CL7; MP6, MP3, R3's rest | attempted and failed | script or expected failure; [open-limits-of-a-site](open-limits-of-a-site.md), [open-limits-of-returns](open-limits-of-returns.md) |
+| CT2's rest; CT4; CT12 | attempted and failed | expected failures; [safe-depths](safe-depths.md), [fail-safe-ramp](fail-safe-ramp.md), [dry-weather-surges](dry-weather-surges.md) |
+| CT5's rest, CT10, CT13's rest, CT15, PF5 | not attempted again | expected failures; see the README |
 | CT14, LS6's rest | attempted and undone | expected failures; [limits-of-the-law-rerun](limits-of-the-law-rerun.md), [final-with-one-replica](final-with-one-replica.md) |
 | CT7, CT17, CT20, CT25, CT26, two cases of an open gate | open, reproduced | expected failures; [limits-of-the-law-rerun](limits-of-the-law-rerun.md), [open-gate-before-a-storm](open-gate-before-a-storm.md) |
-| CT18, CT19, CT27, PF6, PF7, PF9 | not reached | **no test** of their own |
-| CT6, CT8, CT16, PF3, PF8 | not reproducible in a few runs | [limits-of-the-law-rerun](limits-of-the-law-rerun.md), [open-limits-of-a-site](open-limits-of-a-site.md) |
+| CT27, PF6, PF7, PF9 | not reached | **no test** of their own |
+| CT18, CT19 | not reproducible; Greenville was not run | [known-issues-without-a-test](known-issues-without-a-test.md) |
+| PF3 | open, reproduced | `test_a_late_first_map_after_a_rest`; [known-issues-without-a-test](known-issues-without-a-test.md) |
+| CT6, CT8, CT16, PF8 | not reproducible in a few runs | [limits-of-the-law-rerun](limits-of-the-law-rerun.md), [open-limits-of-a-site](open-limits-of-a-site.md) |
 | PF1 | shown to have no fix | expected failure; [wrong-gauges-break-p4](wrong-gauges-break-p4.md) |
 | CT22, MP8 | no fix, or it needs a feature | expected failures; [open-limits-of-a-site](open-limits-of-a-site.md) |
 | OR1, OR6, OR10, OR12, OR13, OR15 | shown to have no fix | expected failures; [orders-that-no-record-decides](orders-that-no-record-decides.md) |
-| OR3, OR5, OR9 | open, reproduced | expected failures; [orders-that-no-record-decides](orders-that-no-record-decides.md) |
+| OR3, OR9 | open, reproduced | expected failures; [orders-that-no-record-decides](orders-that-no-record-decides.md) |
 | FD6, LH2, LH3, LH4, LH5, LH7, LH10, DB3, WC8 | no fix without another copy | expected failures; [losses-without-a-copy](losses-without-a-copy.md) |
-| ZR2; ZR4; YK7 | open; they are costs of the fixes of YK1, CT21 and CN12 | expected failures; see the README |
-| YO5 | not fixed: its repair caused ZR1, and was undone | [watch-repeated-an-interrupted-order](watch-repeated-an-interrupted-order.md) |
-| YR6 | not attempted | `ADeadBackhaulAtRestIsNoReplicaFailure` |
+| YO5 | shown to have no safe fix | expected failure; [watch-repeated-an-interrupted-order](watch-repeated-an-interrupted-order.md) |
 | LH6 | not attempted | `TheLevelsOfASiteBehind` |
-| LH9 | no fix for scrubbed rows; salvage not reached | **no test** |
+| LH9 | no fix for scrubbed rows; salvage not attempted | expected failures; [known-issues-without-a-test](known-issues-without-a-test.md) |
 | MP1, MP4, MP5, DB1, DB4 | shown to have no fix | expected failures, but for DB4; [open-limits-of-returns](open-limits-of-returns.md) |
 | DB6, DB7 | not reached | **no test** |
 | MP7, FL2 | traced: the product is right, and the test fails if its controller is paused | [open-limits-of-returns](open-limits-of-returns.md) |
 | KL3, KL5, and the rest of KL1, KL4 and R2 | no fix, or it needs a feature | expected failures; [access-limits-without-a-fix](access-limits-without-a-fix.md), [missed-revocation](missed-revocation.md) |
-| KL2 | not attempted | `test_a_copy_from_before_the_first_account` |
-| KL7, KL8, KL10 | outside the fault model | **no test** |
+| KL7, KL8; KL10 | outside the fault model; obsolete, by reading | **no test** |
 | KL9 | not reproducible | [access-limits-without-a-fix](access-limits-without-a-fix.md) |
 | R6 | manual corrected | [access-limits-without-a-fix](access-limits-without-a-fix.md) |
 | SI1 to SI7, FD3, WC18 | open, reproduced, but for SI5 | expected failures; [study-limits-without-a-fix](study-limits-without-a-fix.md), [checks-made-strict](checks-made-strict.md) |
 | SI8, SI10, CU1, CU2, CU4 | not attempted | expected failures; see the README |
-| LM8 | open, traced | script; [overloaded-modbus-cluster](overloaded-modbus-cluster.md) |
-| SI9, SI11, SI12, CU3, CU5, CU6, MP9, FL4, FL5, FL6, WC6, WC10, WC15 | not reached, or unchanged | **no test** |
+| SI9, SI11, SI12, CU3, CU5, CU6, MP9, FL4, FL5, FL6, WC6, WC15 | not reached, or unchanged | **no test** |
 | WC17, WC19, WC23, WC24, FL8 | partly fixed | [checks-made-strict](checks-made-strict.md) |
 | WC16; FL7 | reviewed and kept; not reproducible | [checks-made-strict](checks-made-strict.md) |
 | WC25 | fixed but for five scripts that need old programs | [ported-reproducers](ported-reproducers.md) |
 | FL3 | fixed | [checks-made-strict](checks-made-strict.md) |
 | WC2, WC3, WC20; WC21 in part | fixed | [excuses-of-the-audit](excuses-of-the-audit.md) |
-| WC4, WC7 | tightened; the full-size check has not run since | [age-of-a-plc-scan](age-of-a-plc-scan.md), [cut-off-page-showed-released-lockout](cut-off-page-showed-released-lockout.md) |
+| WC4, WC7 | tightened, but WC7 still skips first boots | [age-of-a-plc-scan](age-of-a-plc-scan.md), [cut-off-page-showed-released-lockout](cut-off-page-showed-released-lockout.md) |
 | PF2; PF4, YK5 | fixed, but for a cut-off wide weir | [open-gate-before-a-storm](open-gate-before-a-storm.md), [cut-off-weir-never-drains](cut-off-weir-never-drains.md) |
 | VC6; CL11 | fixed | [loans-flood-a-long-shared-pipe](loans-flood-a-long-shared-pipe.md), [live-sites-above-shadow-stations](live-sites-above-shadow-stations.md) |
 | CT21; YK2 | fixed | [outage-at-the-models-start](outage-at-the-models-start.md), [scheduled-boost-passes-for-capacity](scheduled-boost-passes-for-capacity.md) |
 | CT11 | fixed in two of three cities | [harm-in-two-small-cities](harm-in-two-small-cities.md) |
 | CN16, and YK6 in the manual; TT1; CL8; FD5 | fixed | [rain-counter-in-steps](rain-counter-in-steps.md), [partial-apply-renumbers-rain-zones](partial-apply-renumbers-rain-zones.md), [zone-shared-by-two-networks](zone-shared-by-two-networks.md), [dry-gauge-first-at-a-wake](dry-gauge-first-at-a-wake.md) |
 | TC4; TC9; TC10; CN12 | fixed | [damped-zero-level](damped-zero-level.md), [restarts-keep-gate-shut](restarts-keep-gate-shut.md), [refused-writes-raise-no-alarm](refused-writes-raise-no-alarm.md), [plc-test-passed-faulty-programs](plc-test-passed-faulty-programs.md) |
-| VC3, XK2, YK3 | partly fixed | expected failures; [old-disk-without-control-block](old-disk-without-control-block.md) |
+| VC3, XK2, YK3 | partly fixed | an expected failure for VC3; [old-disk-without-control-block](old-disk-without-control-block.md) |
 | XK1, YK1; XK3; XK4, and XK8 in part; XK9 | fixed | [restart-with-a-dead-feedback](restart-with-a-dead-feedback.md), [reload-lowered-the-version](reload-lowered-the-version.md), [missing-block-as-a-delimiter](missing-block-as-a-delimiter.md), [clock-beyond-the-records](clock-beyond-the-records.md) |
 | XK5; XK6 | fixed | [overrides-kept-a-pump-off](overrides-kept-a-pump-off.md), [end-of-control](end-of-control.md) |
 | XK7, YO3; XK10, YO2 | partly fixed | expected failures; [pump-limits-and-feedback](pump-limits-and-feedback.md), [pump-limits-at-a-return](pump-limits-at-a-return.md) |
@@ -97,7 +105,8 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | CT5 | partly fixed | [safe-depths](safe-depths.md); left: 880040 drains, but overflows 165 m3 in dry weather (`test_known_harm`) |
 | CT13 | partly fixed | [overflow-of-pump-runs](overflow-of-pump-runs.md); left: `test_gauges_that_read_high` |
 | WC1, WC9, WC12, WC13 | fixed | the tests have their limits back, as expected failures where the harm remains |
-| WC11, WC14 | partly fixed | the limits are back; left: [fewer seeds, and another town](tests-weakened-by-the-fixes.md) |
+| WC11 | fixed | its 32 seeds are back |
+| WC10, WC14 | partly fixed | the limits are back; left: [a mark that is not strict, and another town](tests-weakened-by-the-fixes.md) |
 | WC22 | partly fixed | the search checks movement under lockouts with several historians; left: the rest of that row |
 | TC1 | fixed | [actuator-short-of-target](actuator-short-of-target.md) |
 | SF1, SF4 | fixed | [age-of-own-sample](age-of-own-sample.md) |
@@ -183,8 +192,8 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | LH12 | partly fixed | [backup-and-restore-time](backup-and-restore-time.md) |
 | OR14, DB5 | partly fixed | [five-years-of-history](five-years-of-history.md) |
 | a replaced override called `unknown` | fixed | [replaced-override-called-unknown](replaced-override-called-unknown.md) |
-| lockouts that outlast their release | fixed, with YO1 | [bursts-of-lockouts-in-a-partition](bursts-of-lockouts-in-a-partition.md); left: an order stays `pending` in seed 81300050 |
-| sites that do not return to the mesh | open, not traced | `TwoSitesDoNotReturnToTheMesh`; [leads](leads-from-outside-tests.md) |
+| lockouts that outlast their release | fixed, with YO1 | [bursts-of-lockouts-in-a-partition](bursts-of-lockouts-in-a-partition.md); seed 81300050 was [a backlog](backlog-of-refusals.md) |
+| sites that do not return to the mesh | fixed at a wet well; otherwise CT22 | [empty-well-cut-off-its-branches](empty-well-cut-off-its-branches.md) |
 | LM3 | fixed | [statuses-behind-one-gateway](statuses-behind-one-gateway.md) |
 | WB2 | fixed | [clock-lead-lacked-transit](clock-lead-lacked-transit.md) |
 | WC5 | partly fixed | [deployment-on-real-disks](deployment-on-real-disks.md); left: only the syncs are a test |

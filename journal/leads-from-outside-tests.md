@@ -106,3 +106,43 @@ Nobody tried the pages in a browser, TLS, single sign-on, a standby's failover, 
 
 After the last fix, 120 new seeds ran in each of seven mixes of `fault_search`. None broke P1 or P4. Two failed, as they do at 210266ca, and neither is traced:
 81300050 (`--partitions`) leaves an order `pending`, and in 81500061 (`--storage-trial --rain-gauges --gauge-offsets`) two sites are not back on the mesh. Seed 81500007 of that mix destroys all four copies of some records.
+
+## The fourth round, at aaf836dc and its fixes
+
+Three testers found the 22 bugs AC1 to AC12, AK1 to AK7 and AT1 to AT3. AK3 and AC12 are one bug. Most leads of the third round were reproduced and fixed; [bug-status](bug-status.md) has them.
+Six more testers tried the fixes, and found BK, BL, BO, BR, BS, CR20 and CR21.
+
+| record | what held |
+| --- | --- |
+| 15 seeds of clients on 20 sites: 2,389 order commands, 498 faults, one to three historians, PostgreSQL and wrong clocks | No lockout was freed early, no void order acted, and no final record was lost. There were 46 other violations: 2 of AC5, 9 alarm actions that showed late, 34 shelvings under differing clocks, and the first lead below. |
+| 4 more after the fixes: 666 orders, 106 faults | no violation |
+| six rehearsed storms with 126 faults | P1 to P3, and P4's leases |
+| the maintenance commands under kills, full disks, failovers and a stopped historian, on both stores | No record was lost. Two levels were, [in one run](late-and-future-levels.md). |
+| the upgrade of c8044460 with a lockout in force, also with a site or a historian down; all five released samples | The latches, records, orders and returns stayed. |
+| a study on Dask with late, killed and frozen workers, and on a full disk | identical files |
+| Firefox and Chromium with TLS and behind nginx; Prometheus and Alertmanager for 300 minutes | but for AC1, AC4, AC6 to AC8 and AC10 |
+
+These were seen once or only read, and are not traced.
+
+- A withdrawn override started when its paused site resumed, and ran 350 s past its replacement's end. The page said so.
+- With no fault, a level that falls slowly through the crest leaves an unknown interval of 2 to 3 minutes, so the return is incomplete. It is so at c8044460 too.
+- A return that starts 12 minutes before a deployment's first reading is `complete`.
+- A promoted standby that was down for long lacks that time's levels, with no `missing_history`.
+- A new second historian whose disk fills in its first seconds leaves the first in `catching_up`.
+- Behind one DNS name, a browser stays at a `watch` whose historian is dead. A round-robin proxy defeats password logins.
+- A counter whose range is under `max_flow_m3s` times `refresh_s` can wrap unseen. Without a control block, a stopped PLC logs its rain as 0 mm.
+- An `apply` that grows a ring on a nearly full disk may leave the site without a log.
+- One Dask worker with a full disk stops a study, and the error does not name it.
+
+Nobody tried a large store, a serial line under faults, or systemd.
+
+### 10,900 new seeds of the search
+
+They ran on aaf836dc, 700 or 800 in each of 14 mixes, from 140000000. Five mixes had the storage trial, and the others unrestricted storage. Five had orders, with 3,900 seeds.
+
+| failure | seeds | |
+| --- | --: | --- |
+| P1, P2, P3, P4's leases, or a rule on orders | 0 | 22 seeds destroyed all four copies of a record, which the search accepts |
+| P4's true flows | 1 | 140800509, at a gauge that was wrong by over 5 cm (PF1) |
+| P4's causes: a revocation without runoff | 5 | 140500719, 140700469, 140700655, 140800466, 141300289; [two are pinned](runoff-filter.md) |
+| a site is not back on the mesh | 11 | all with gauge offsets; the four that were traced are [a level of 0](empty-well-cut-off-its-branches.md) |
