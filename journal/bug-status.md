@@ -1,7 +1,7 @@
 # The state of every known bug
 
 The ids are those of `../shared/KNOWN_BUGS.md`, and those of the later finds TC, TL and TT, which have an entry each ([leads](leads-from-outside-tests.md)).
-XC, XK and XT are those of the third round of testers, and AC, AK and AT of the fourth. VC, VO, VR, VS, WB, YK, YO, YR, YS, ZR, BK, BL, BO, BR, BS, CR20 and CR21 are the finds of the testers of the fixes, who also listed [weaker tests](tests-weakened-by-the-fixes.md).
+XC, XK and XT are those of the third round of testers, and AC, AK and AT of the fourth. VC, VO, VR, VS, WB, YK, YO, YR, YS, ZR, BK, BL, BO, BR, BS and CR20 to CR22 are the finds of the testers of the fixes, who also listed [weaker tests](tests-weakened-by-the-fixes.md).
 The [README](../README.md#known-issues) describes the open ones. "Script" means an expected failure in [open_bugs.csv](../tests/known_bugs/open_bugs.csv), which gives the test of each id.
 A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of them is. Semicolons separate ids in the order of their entries.
 
@@ -11,7 +11,7 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | AK1, AK5; AK2; AK4, AK6; AK3, AC12, BR3; YK7; BK1 | fixed | [long-uptime-hides-a-power-cut](long-uptime-hides-a-power-cut.md), [plc-test-beside-a-shadow-controller](plc-test-beside-a-shadow-controller.md), [override-passes-for-control](override-passes-for-control.md), [undated-water](undated-water.md), [second-plc-test-skips-an-epoch](second-plc-test-skips-an-epoch.md), [pump-limits-and-feedback](pump-limits-and-feedback.md) |
 | AC1, AC10; AC2, AC3, AC4, BO1; AC5; OR5; KL2 | fixed | [proxy-error-on-the-page](proxy-error-on-the-page.md), [failover-repeated-an-override](failover-repeated-an-override.md), [peer-override-listed-as-ended](peer-override-listed-as-ended.md), [backlog-of-refusals](backlog-of-refusals.md), [old-copy-needed-no-login](old-copy-needed-no-login.md) |
 | AC6; AC7, BR5; AC8; AC9; YR6; BR1; BR2 | fixed | [unmetered-streets-read-as-dry](unmetered-streets-read-as-dry.md), [short-alert-never-paged](short-alert-never-paged.md), [historian-down-had-no-name](historian-down-had-no-name.md), [unlogged-rain-read-as-exact](unlogged-rain-read-as-exact.md), [replica-alarm-after-an-outage](replica-alarm-after-an-outage.md), [isolated-samples-read-as-missing-level](isolated-samples-read-as-missing-level.md), [renamed-outfall-in-returns](renamed-outfall-in-returns.md) |
-| AT1; AT2; AT3; LM8, BS3; BS1; BL1; BL4 | fixed | [full-disk-error-named-the-source](full-disk-error-named-the-source.md), [interrupted-backup-left-its-copy](interrupted-backup-left-its-copy.md), [failover-hid-a-store](failover-hid-a-store.md), [overloaded-modbus-cluster](overloaded-modbus-cluster.md), [record-given-up-after-an-hour](record-given-up-after-an-hour.md), [scheduled-boost-passes-for-capacity](scheduled-boost-passes-for-capacity.md), [islands](islands.md) |
+| AT1; AT2; AT3; LM8, BS3; BS1; BL1; BL4; CR22 | fixed | [full-disk-error-named-the-source](full-disk-error-named-the-source.md), [interrupted-backup-left-its-copy](interrupted-backup-left-its-copy.md), [failover-hid-a-store](failover-hid-a-store.md), [overloaded-modbus-cluster](overloaded-modbus-cluster.md), [record-given-up-after-an-hour](record-given-up-after-an-hour.md), [scheduled-boost-passes-for-capacity](scheduled-boost-passes-for-capacity.md), [islands](islands.md), [override-passes-for-control](override-passes-for-control.md) |
 | AC11, CR21; BR4; BK3; ZR2; ZR4; CT23 | partly fixed | expected failures, but for BK3; [spill-in-a-controllers-outage-had-no-alarm](spill-in-a-controllers-outage-had-no-alarm.md), [ended-spill-read-as-spilling](ended-spill-read-as-spilling.md), [override-passes-for-control](override-passes-for-control.md), [restart-with-a-dead-feedback](restart-with-a-dead-feedback.md), [scheduled-boost-passes-for-capacity](scheduled-boost-passes-for-capacity.md), [islands](islands.md) |
 | BL2, BL3; BL5; BO2; CR20 | open; regressions of fixes that stay, since the old bugs were worse | expected failures, but for BL5's lower saving; [wide-weirs-kept-tanks-full](wide-weirs-kept-tanks-full.md), [islands](islands.md), [failover-repeated-an-override](failover-repeated-an-override.md), [spill-in-a-controllers-outage-had-no-alarm](spill-in-a-controllers-outage-had-no-alarm.md) |
 | AK7; BK2 | not attempted; open | expected failures; [stale-permit-after-a-gauge-restart](stale-permit-after-a-gauge-restart.md), [pump-limits-at-a-return](pump-limits-at-a-return.md) |

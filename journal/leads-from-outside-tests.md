@@ -110,7 +110,7 @@ After the last fix, 120 new seeds ran in each of seven mixes of `fault_search`. 
 ## The fourth round, at aaf836dc and its fixes
 
 Three testers found the 22 bugs AC1 to AC12, AK1 to AK7 and AT1 to AT3. AK3 and AC12 are one bug. Most leads of the third round were reproduced and fixed; [bug-status](bug-status.md) has them.
-Six more testers tried the fixes, and found BK, BL, BO, BR, BS, CR20 and CR21.
+Six more testers tried the fixes, and found BK, BL, BO, BR, BS and CR20 to CR22.
 
 | record | what held |
 | --- | --- |

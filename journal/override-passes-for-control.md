@@ -20,3 +20,6 @@ A second tester showed that a trip by the watchdog logs no return (BK3). The act
 That record names only one actuator, so a site's others are not covered. Counting it for all would be wrong after a float's trip, which leaves a running pump driven.
 
 **Tests.** `ARestartInAnOverrideLeavesNoWait...` and `APumpThatAnOverrideDrivesAtTheEndOfARest...` fail without the fix. Both of the tester's scripts exit 0 with it.
+
+**A regression of that repair (CR22),** found by a third tester. If the law retakes a pump in the sample that shows its trip, the trip's record follows the command, and a later boot returned the pump.
+A trip with the time of the last command no longer counts. `ARestartKeepsAPumpThatTheLawRetook...` failed before. No tester has tried this repair.

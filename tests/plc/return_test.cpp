@@ -135,6 +135,25 @@ TEST_F(ReturnTest, ARestartInAnOverrideReturnsAPumpThatTheWatchdogHadTakenFromTh
   EXPECT_FALSE(plc->pumps[0].is_driven);
 }
 
+TEST_F(ReturnTest, ARestartKeepsAPumpThatTheLawRetookInTheSampleThatShowedItsTrip) {
+  create_station();
+  config.rain = {};
+  config.parent_index = kNoNeighbour;
+  boot_controller();
+  ASSERT_TRUE(run_until(60s, [&] { return plc->pumps[0].is_driven; }));
+  store_override(0, 0, 40s);
+  run_for(70s);
+  plc->advance_time(70s);
+  ASSERT_FALSE(plc->pumps[0].is_driven);
+  ASSERT_TRUE(run_until(60s, [&] { return plc->pumps[0].is_driven; }));
+  run_for(40s);
+  ASSERT_EQ(list_records(RecordKind::kCommand).back().time_ms,
+            list_records(RecordKind::kAlarm).front().time_ms);
+  config.parent_index = 0;
+  boot_controller();
+  EXPECT_FALSE(run_until(60s, [&] { return !plc->pumps[0].is_driven; }));
+}
+
 TEST_F(ReturnTest, AnOverrideToRunDoesNotKeepAPumpWithoutStartsFromItsOwnStart) {
   create_station();
   config.mode = SiteMode::kLocal;

@@ -28,15 +28,18 @@ inline bool was_taken_by_override(const EventLog& log, uint8_t actuator_index,
   }
   bool has_override = reading.orders.get_running_override_id() != 0;
   bool has_law_setting = false;  // Since the last return or trip.
+  // A trip is logged after the command of its sample, which has retaken the actuator.
+  int64_t command_ms = kNeverMs;
   LogCursor cursor = log.find_replay_cursor();
   SectorBuffer buffer;
   while (const std::optional<Record> record = log.read_required_record(cursor, &buffer)) {
     if (record->kind == RecordKind::kCommand && record->asset == actuator_index) {
       const Reason reason{record->detail};
+      command_ms = record->time_ms;
       has_override |= reason == Reason::kOverride;
       has_law_setting = reason < Reason::kSafety || (has_law_setting && reason != Reason::kHardware);
     } else if (record->kind == RecordKind::kAlarm && AlarmCode{record->detail} == AlarmCode::kHardwareTrip &&
-               record->amount != 0 && record->asset == actuator_index) {
+               record->amount != 0 && record->asset == actuator_index && record->time_ms != command_ms) {
       has_law_setting = false;
     }
   }
