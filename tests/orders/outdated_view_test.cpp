@@ -1,4 +1,6 @@
 // No answer about an order rests on a historian that lacks orders.
+#include <gtest/gtest-spi.h>
+
 #include "orders/operator_fixture.h"
 
 namespace stormmesh::test {
@@ -56,6 +58,41 @@ TEST_F(OutdatedView, AnOverrideIsUnverifiedWhileAHistorianWithPeersIsCutOff) {
   network.sites[0].boot();
   network.run_for(600);
   EXPECT_FALSE(is_unverified());
+}
+
+// Expected failure; see journal/resumed-historian-said-running.md. `network.historian` acts as the peer.
+TEST_F(OutdatedView, KnownBugAResumedHistorianReportsAnOutdatedStoreAsCurrent) {
+  network.historian->commit(network.get_historian_ms());
+  save_historian_disk();
+  Historian paused_historian(get_backup_path(), network.make_catalogue(),
+                             {.boot_id = 2,
+                              .keys = derive_historian_keys({}, network.sites.size()),
+                              .send_to_gateway = [](SiteIndex, std::span<const uint8_t>) {},
+                              .boot_ms = network.get_historian_ms(),
+                              .resumed_heartbeat_ms = network.historian->get_heartbeat_ms(),
+                              .peer_indices = {1},
+                              .send_to_peer = [](size_t, std::span<const uint8_t>) {}});
+  const auto is_reported_current = [&] {
+    const Completeness completeness = HistorianReader(get_backup_path()).read_completeness();
+    return completeness.heartbeat_ms == network.get_historian_ms() && !completeness.is_catching_up &&
+           completeness.lacking_sites.empty();
+  };
+  // After its boot it waits for the peer's history until a timeout.
+  for (int tick = 0; tick < 24; ++tick) {
+    network.run_for(5);
+    paused_historian.handle_tick(network.get_historian_ms());
+    paused_historian.commit(network.get_historian_ms());
+  }
+  ASSERT_TRUE(is_reported_current());
+
+  const uint32_t lockout_id = lock_out("crew");
+  network.run_for(600);
+  ASSERT_THAT(list_held_ids(), ElementsAre(lockout_id));
+  ASSERT_FALSE(is_reported_current());
+
+  paused_historian.commit(network.get_historian_ms());
+  ASSERT_THAT(HistorianReader(get_backup_path()).read_orders(), IsEmpty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_reported_current()), "is_reported_current");
 }
 
 TEST_F(OutdatedView, TheTimeoutOfAReleaseOfTwoOrdersRunsWithoutAGateway) {
