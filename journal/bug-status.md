@@ -1,7 +1,7 @@
 # The state of every known bug
 
 The ids are those of `../shared/KNOWN_BUGS.md`, and those of the later finds TC, TL and TT, which have an entry each ([leads](leads-from-outside-tests.md)).
-XC, XK and XT are those of the third round of testers, and AC, AK and AT of the fourth. VC, VO, VR, VS, WB, YK, YO, YR, YS, ZR, BK, BL, BO, BR, BS and CR20 to CR22 are the finds of the testers of the fixes, who also listed [weaker tests](tests-weakened-by-the-fixes.md).
+XC, XK and XT are those of the third round of testers, and AC, AK and AT of the fourth. VC, VO, VR, VS, WB, YK, YO, YR, YS, ZR, BF, BK, BL, BO, BR, BS and CR20 to CR22 are the finds of the testers of the fixes, who also listed [weaker tests](tests-weakened-by-the-fixes.md).
 The [README](../README.md#known-issues) describes the open ones. "Script" means an expected failure in [open_bugs.csv](../tests/known_bugs/open_bugs.csv), which gives the test of each id.
 A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of them is. Semicolons separate ids in the order of their entries.
 
@@ -15,6 +15,7 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | AC11, CR21; BR4; BK3; ZR2; ZR4; CT23 | partly fixed | expected failures, but for BK3; [spill-in-a-controllers-outage-had-no-alarm](spill-in-a-controllers-outage-had-no-alarm.md), [ended-spill-read-as-spilling](ended-spill-read-as-spilling.md), [override-passes-for-control](override-passes-for-control.md), [restart-with-a-dead-feedback](restart-with-a-dead-feedback.md), [scheduled-boost-passes-for-capacity](scheduled-boost-passes-for-capacity.md), [islands](islands.md) |
 | BL2, BL3; BL5; BO2; CR20 | open; regressions of fixes that stay, since the old bugs were worse | expected failures, but for BL5's lower saving; [wide-weirs-kept-tanks-full](wide-weirs-kept-tanks-full.md), [islands](islands.md), [failover-repeated-an-override](failover-repeated-an-override.md), [spill-in-a-controllers-outage-had-no-alarm](spill-in-a-controllers-outage-had-no-alarm.md) |
 | AK7; BK2 | not attempted; open | expected failures; [stale-permit-after-a-gauge-restart](stale-permit-after-a-gauge-restart.md), [pump-limits-at-a-return](pump-limits-at-a-return.md) |
+| BF1 | attempted and failed | expected failure; [resumed-historian-said-running](resumed-historian-said-running.md) |
 | BS2 | a dropped promise, which no page states | [dropped-promises](dropped-promises.md) |
 | a level that arrives out of order | attempted and failed | expected failure; [late-and-future-levels](late-and-future-levels.md) |
 | CL7; MP6, MP3, R3's rest | attempted and failed | script or expected failure; [open-limits-of-a-site](open-limits-of-a-site.md), [open-limits-of-returns](open-limits-of-returns.md) |

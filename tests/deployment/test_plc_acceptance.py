@@ -71,7 +71,8 @@ PUMP_DEFECTS = [
     ("self.cut_out_age_ms >= CUT_OUT_DELAY_MS", "False", "failed: the cut-out"),
     ("+= [0] if is_running else []", "+= []", "does not count or time its start"),
     (RESTART, RESTART + "        self.start_ages_ms = []\n", "did not retain its starts"),
-    ("        self.clock_ms = 0\n", "        self.clock_ms = 0 if self.program_start_count else 30 * 86_400_000\n"
+    ("        self.clock_ms = 0\n",
+     "        self.clock_ms = 0 if self.program_start_count else 30 * 86_400_000\n"
      "        self.actuators[0].start_ages_ms = []\n", "did not retain its starts"),
     (RESTART, RESTART + "        self.run_state_age_ms = MAX_AGE_MS\n", "did not retain its starts"),
 ]
