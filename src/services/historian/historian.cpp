@@ -604,6 +604,7 @@ bool Historian::has_full_batch() const {
 
 void Historian::handle_tick(int64_t now_ms) {
   Implementation& state = *implementation_;
+  state.contact.detect_pause(now_ms);
   state.commit_announced_epochs();
   for (const SiteIndex gateway : state.replicator.take_silent_gateways(now_ms)) {
     state.collector.check_gateway(now_ms, gateway);

@@ -23,14 +23,25 @@ class GatewayContact {
 
   // For an upload or a report. One that has not been asked for may have waited in the socket through a pause.
   void handle_message(int64_t now_ms, SiteIndex gateway, std::span<const uint8_t> message) {
+    detect_pause(now_ms);
     int64_t& confirmed_ms = gateways_.try_emplace(gateway, kNeverMs).first->second;
     if (message.empty() || message[0] != kReportFrameTag || now_ms > poll_ms_ + kValidityMs ||
+        poll_ms_ < resume_ms_ + kSamplePeriod.count() ||
         WireReader(message).read<ReportHeader>().is_receiver_behind()) {
       return;
     }
     contact_start_ms_ = get_contact_start_ms(now_ms);
     first_answer_ms_ = has_contact(now_ms) ? first_answer_ms_ : now_ms;
     confirmed_ms = confirmed_ms_ = now_ms;
+  }
+
+  // Call it in each tick. After a pause the socket holds old reports, which would pass for answers to the
+  // first poll. So only the polls from one sample period later count.
+  void detect_pause(int64_t now_ms) {
+    if (activity_ms_ != kNeverMs && now_ms > activity_ms_ + kValidityMs + kSamplePeriod.count()) {
+      resume_ms_ = now_ms;
+    }
+    activity_ms_ = now_ms;
   }
 
   // See kDropNoticeTag.
@@ -65,6 +76,7 @@ class GatewayContact {
 
   // Call it in each sample period in which has_contact is to hold.
   void renew_contact(int64_t now_ms) {
+    detect_pause(now_ms);
     if (!options_.peer_indices.empty() && now_ms >= poll_ms_ + kPollPeriodMs) {
       poll_ms_ = now_ms;
       poll_gateways_(now_ms);
@@ -94,6 +106,8 @@ class GatewayContact {
   std::function<void(int64_t now_ms)> poll_gateways_;
   // Those from which this boot has had an upload or a report, each with the time of its last confirmation.
   std::map<SiteIndex, int64_t> gateways_;
+  int64_t activity_ms_ = kNeverMs;
+  int64_t resume_ms_ = kNeverMs;  // The end of the last pause.
   int64_t poll_ms_ = kNeverMs;
   int64_t confirmed_ms_ = kNeverMs;     // By any gateway.
   int64_t first_answer_ms_ = kNeverMs;  // Since has_contact was last false.
