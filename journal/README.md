@@ -329,6 +329,7 @@ overtaken starts with a status line that names its successor.
 - [loans-flood-a-long-shared-pipe](loans-flood-a-long-shared-pipe.md): Loans still flood a long shared pipe.
 - [open-gate-before-a-storm](open-gate-before-a-storm.md): An open gate exceeds its share until a storm is declared.
 - [wide-weirs-kept-tanks-full](wide-weirs-kept-tanks-full.md): Wide movable weirs kept their tanks from draining.
+- [release-above-a-grant-in-a-polder](release-above-a-grant-in-a-polder.md): A site that was not full released more than its grant (open).
 
 ## Bugs: Rain permits and cloudbursts
 
@@ -544,6 +545,7 @@ overtaken starts with a status line that names its successor.
 - [peer-override-listed-as-ended](peer-override-listed-as-ended.md): A historian whose clock is ahead listed its peer's running override as ended.
 - [proxy-error-on-the-page](proxy-error-on-the-page.md): The page showed a proxy's error as HTML, with no warning that the order may act.
 - [url-list-stopped-at-a-refused-login](url-list-stopped-at-a-refused-login.md): A list of URLs ended at a `watch` that had missed the account.
+- [resumed-historian-took-an-old-report](resumed-historian-took-an-old-report.md): A resumed historian showed released lockouts as in force.
 
 ## Bugs: Site log and its delivery
 

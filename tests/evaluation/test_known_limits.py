@@ -1,4 +1,7 @@
 """Expected failures on small sewers. Each `assert` shows that the run reached the state in question."""
+import os
+import re
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -7,6 +10,7 @@ from small_sewer import Run, Sewer, format_fault
 from test_regression_storms import KNOWN_HARM
 
 LIMIT_M = 3.5
+POLDER_DIRECTORY = Path(__file__).resolve().parents[3] / "shared/scenarios/cloudbursts/polder-1002"
 
 
 def make_sewer_with_tank() -> Sewer:
@@ -83,3 +87,17 @@ def test_a_late_first_map_after_a_rest_is_no_violation(tmp_path: Path) -> None:
         assert all("a gauge and the radio to it were working" in violation for violation in run.violations)
         if run.violations:
             pytest.fail(f"seed {seed}: {run.violations[0]}")
+
+
+@KNOWN_HARM
+@pytest.mark.skipif(not POLDER_DIRECTORY.is_dir(), reason="../shared is absent")
+def test_unrestricted_storage_keeps_p4_in_a_polder(tmp_path: Path) -> None:
+    scenario = re.sub(r'(model|sites|rain) = "', lambda match: f"{match[0]}{POLDER_DIRECTORY}/",
+                      (POLDER_DIRECTORY / "cloudbursts.toml").read_text())
+    (tmp_path / "scenario.toml").write_text(f"control.design_storm_mm_per_h = 0\n{scenario}")
+    result = subprocess.run([os.environ["STORMMESH_PROGRAM"], "run", tmp_path / "scenario.toml", "--quiet",
+                             "--threads", "1", "--duration-h", "260", "--out", tmp_path / "run"],
+                            capture_output=True, text=True)
+    assert "P4 exclusive grants" in result.stdout, result.stderr
+    if "true_flows: BROKEN" in result.stdout:
+        pytest.fail(result.stdout)
