@@ -793,6 +793,7 @@ overtaken starts with a status line that names its successor.
 - [unlogged-rain-read-as-exact](unlogged-rain-read-as-exact.md): Rain read as an exact 0 while its site could not log.
 - [unmetered-streets-read-as-dry](unmetered-streets-read-as-dry.md): The page said "streets 0 m³" during a flood without a meter.
 - [resumed-historian-said-running](resumed-historian-said-running.md): A resumed historian said `running` without its peer's lockouts (BF1, open).
+- [watch-served-a-read-from-before-a-pause](watch-served-a-read-from-before-a-pause.md): `watch` served a read from before its pause.
 
 ## Bugs: Native plant and EPA SWMM
 

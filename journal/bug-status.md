@@ -16,7 +16,7 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | BL2, BL3; BL5; BO2; CR20 | open; regressions of fixes that stay, since the old bugs were worse | expected failures, but for BL5's lower saving; [wide-weirs-kept-tanks-full](wide-weirs-kept-tanks-full.md), [islands](islands.md), [failover-repeated-an-override](failover-repeated-an-override.md), [spill-in-a-controllers-outage-had-no-alarm](spill-in-a-controllers-outage-had-no-alarm.md) |
 | AK7; BK2 | not attempted; open | expected failures; [stale-permit-after-a-gauge-restart](stale-permit-after-a-gauge-restart.md), [pump-limits-at-a-return](pump-limits-at-a-return.md) |
 | BF1 | attempted and failed | expected failure; [resumed-historian-said-running](resumed-historian-said-running.md) |
-| BF2 | fixed | [resumed-historian-took-an-old-report](resumed-historian-took-an-old-report.md) |
+| BF2; an old report taken for an answer | fixed | [watch-served-a-read-from-before-a-pause](watch-served-a-read-from-before-a-pause.md), [resumed-historian-took-an-old-report](resumed-historian-took-an-old-report.md) |
 | a release above a grant in a polder | open, not traced | expected failure; [release-above-a-grant-in-a-polder](release-above-a-grant-in-a-polder.md) |
 | BS2 | a dropped promise, which no page states | [dropped-promises](dropped-promises.md) |
 | a level that arrives out of order | attempted and failed | expected failure; [late-and-future-levels](late-and-future-levels.md) |

@@ -182,6 +182,18 @@ TEST_F(DashboardTest, AFrequentViewerDoesNotWaitForAReadThatOutlastsTheSnapshot)
   EXPECT_TRUE(has_overtaken_read);
 }
 
+TEST_F(DashboardTest, AReadThatAPauseHasOutdatedIsRepeated) {
+  constexpr int64_t kPauseMs = 7000;
+  bool has_paused = false;
+  source.observe_read = [&] {
+    if (!std::exchange(has_paused, true)) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(kPauseMs));
+      open_store().execute(fmt::format("UPDATE heartbeat SET time_ms = {}", kNowMs + kPauseMs));
+    }
+  };
+  EXPECT_EQ(read_state()["time_s"], (kNowMs + kPauseMs) / 1000);
+}
+
 TEST_F(DashboardTest, AViewerDoesNotWaitForAFrozenReadBeyondItsTimeout) {
   std::atomic<bool> is_frozen = false;
   source.observe_store_access = [&] {

@@ -176,7 +176,7 @@ std::optional<Dashboard::Snapshot> Dashboard::find_usable_snapshot(const Login& 
   return snapshot_;
 }
 
-Dashboard::Snapshot Dashboard::refresh_snapshot() {
+Dashboard::Snapshot Dashboard::read_snapshot() {
   const Clock::time_point start = Clock::now();
   LiveState state = state_reader_.read_state();
   mark_sent_releases(state);
@@ -190,6 +190,17 @@ Dashboard::Snapshot Dashboard::refresh_snapshot() {
   const Clock::time_point end = Clock::now();
   snapshot.expiry = end + kSnapshotLifetime;
   snapshot.refresh_time = snapshot.expiry - kRefreshLeadFactor * (end - start);
+  return snapshot;
+}
+
+// A read has the content and the phase of its start, which a pause or a frozen store may have outdated. It is
+// repeated only once, since every read of a slow store may take that long.
+Dashboard::Snapshot Dashboard::refresh_snapshot() {
+  Snapshot snapshot = read_snapshot();
+  if ((snapshot.phase == RunPhase::kRunning || snapshot.phase == RunPhase::kCatchingUp) &&
+      Clock::now() - snapshot.start_time > std::chrono::duration<double>(kStallTimeoutS)) {
+    snapshot = read_snapshot();
+  }
   const std::lock_guard lock(snapshot_mutex_);
   return snapshot_ = snapshot;
 }

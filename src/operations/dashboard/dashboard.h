@@ -59,7 +59,8 @@ class Dashboard {
   HttpResponse handle_post(const HttpRequest& request, const Login& login);
   Snapshot obtain_snapshot(const HttpRequest& request, const Login& login);
   std::optional<Snapshot> find_usable_snapshot(const Login& login);
-  // With `reader_mutex_` held.
+  // Both with `reader_mutex_` held.
+  Snapshot read_snapshot();
   Snapshot refresh_snapshot();
   Page obtain_page();
   HttpResponse obtain_site_history(const HttpRequest& request, const Login& login);
