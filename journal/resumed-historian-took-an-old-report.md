@@ -1,9 +1,11 @@
-# A resumed historian showed released lockouts as in force (BF2)
+# A resumed historian took an old report for an answer (BF3)
 
-**Found by** [the check of 2,400 sites](final-check-at-full-size.md). Just after a pause of four minutes, one snapshot of a historian showed six lockouts as in force that its peer had released up to 267 s before.
+**Found by** reading the code, as a tester's wrong guess at the cause of [BF2](watch-served-a-read-from-before-a-pause.md). The check of 2,400 sites did not show it. A pilot later did, with a contrived trigger:
+a resumed historian showed a lockout as in force that its peer had released.
 
-**Cause.** A report counts as a gateway's answer if it is read within 10 s of a poll. An operator's request that had waited in the socket caused a poll at the resume. The next datagram was a report from the
-pause's first seconds, which then confirmed the view. The gateways' drop notices would have ended that, but at full size the socket's buffer had overflowed. A pilot alone therefore does not show it.
+**Cause.** A report counts as a gateway's answer if it is read within 10 s of a poll. After a pause, a poll can precede the reading of a report from the pause's first seconds, which then confirms the view.
+A turn reads 8,192 datagrams and the socket holds about 10,000, so a tick can fall between them. An operator's request can also cause the poll. The gateways' drop notices end that state, unless the socket's buffer has overflowed,
+and so do the peer's copies. The pilot therefore needs datagrams that fill the socket, and a pause of the sites and the peer for a second at the resume.
 
 **Fix.** `GatewayContact` takes 15 s without a tick, a message or a poll for a pause. Afterwards only the answers to polls from at least 5 s later count, so the socket is read before them.
 
@@ -15,6 +17,14 @@ pause's first seconds, which then confirmed the view. The gateways' drop notices
 
 **Cost.** After a stall of 15 s, a historian with peers takes releases and overrides 5 s later.
 
-**What remains.** The fix relies on the socket's first datagrams being read within that time. The page still says `running` meanwhile, and omits the peer's new lockouts ([BF1](resumed-historian-said-running.md)).
+**What remains.** The fix relies on the old reports being handled within 5 s. While a witness is silent, `RevocationSurvey` defers them for a real second, which is longer than that in a rehearsal above speed 5.
+The page still says `running` meanwhile, and omits the peer's new lockouts ([BF1](resumed-historian-said-running.md)).
+
+| pilot runs whose page showed the released lockout as in force | before the fix | after |
+| --- | ---: | ---: |
+| speed 2 | 4 of 4 | 0 of 4 |
+| speed 10, where the page is read for too short a time to catch each case | 9 of 24 | 6 of 40 |
+
+At speed 10 the store had the wrong state in 13 of the 16 runs after the fix in which it was read.
 
 **Test.** `GatewayContactTest.AReportThatWaitedThroughAPauseAnswersNoLaterPoll` failed without the fix.
