@@ -287,6 +287,7 @@ overtaken starts with a status line that names its successor.
 - [deployment-on-real-disks](deployment-on-real-disks.md): The check of 2,400 sites on seven machines, through power losses; where its time goes, and what fails under more load.
 - [final-check-at-full-size](final-check-at-full-size.md): The last check of 2,400 sites, after the last fix.
 - [seeded-tests-of-returns](seeded-tests-of-returns.md): The seeded tests of returns on new seeds.
+- [end-of-the-bug-round](end-of-the-bug-round.md): The end of the bug round: targets, costs and what remains.
 
 ## Bugs: Control law
 
@@ -545,7 +546,7 @@ overtaken starts with a status line that names its successor.
 - [peer-override-listed-as-ended](peer-override-listed-as-ended.md): A historian whose clock is ahead listed its peer's running override as ended.
 - [proxy-error-on-the-page](proxy-error-on-the-page.md): The page showed a proxy's error as HTML, with no warning that the order may act.
 - [url-list-stopped-at-a-refused-login](url-list-stopped-at-a-refused-login.md): A list of URLs ended at a `watch` that had missed the account.
-- [resumed-historian-took-an-old-report](resumed-historian-took-an-old-report.md): A resumed historian showed released lockouts as in force.
+- [resumed-historian-took-an-old-report](resumed-historian-took-an-old-report.md): A resumed historian took an old report for an answer.
 
 ## Bugs: Site log and its delivery
 
@@ -794,6 +795,7 @@ overtaken starts with a status line that names its successor.
 - [unmetered-streets-read-as-dry](unmetered-streets-read-as-dry.md): The page said "streets 0 m³" during a flood without a meter.
 - [resumed-historian-said-running](resumed-historian-said-running.md): A resumed historian said `running` without its peer's lockouts (BF1, open).
 - [watch-served-a-read-from-before-a-pause](watch-served-a-read-from-before-a-pause.md): `watch` served a read from before its pause.
+- [commit-across-a-pause](commit-across-a-pause.md): A commit across a pause shows a released lockout as in force (BF4, open).
 
 ## Bugs: Native plant and EPA SWMM
 

@@ -16,7 +16,8 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | BL2, BL3; BL5; BO2; CR20 | open; regressions of fixes that stay, since the old bugs were worse | expected failures, but for BL5's lower saving; [wide-weirs-kept-tanks-full](wide-weirs-kept-tanks-full.md), [islands](islands.md), [failover-repeated-an-override](failover-repeated-an-override.md), [spill-in-a-controllers-outage-had-no-alarm](spill-in-a-controllers-outage-had-no-alarm.md) |
 | AK7; BK2 | not attempted; open | expected failures; [stale-permit-after-a-gauge-restart](stale-permit-after-a-gauge-restart.md), [pump-limits-at-a-return](pump-limits-at-a-return.md) |
 | BF1 | attempted and failed | expected failure; [resumed-historian-said-running](resumed-historian-said-running.md) |
-| BF2; an old report taken for an answer | fixed | [watch-served-a-read-from-before-a-pause](watch-served-a-read-from-before-a-pause.md), [resumed-historian-took-an-old-report](resumed-historian-took-an-old-report.md) |
+| BF4 | open; found too late for an attempt | script; [commit-across-a-pause](commit-across-a-pause.md) |
+| BF2; BF3 | fixed; fixed up to speed 5 | [watch-served-a-read-from-before-a-pause](watch-served-a-read-from-before-a-pause.md), [resumed-historian-took-an-old-report](resumed-historian-took-an-old-report.md) |
 | a release above a grant in a polder | open, not traced | expected failure; [release-above-a-grant-in-a-polder](release-above-a-grant-in-a-polder.md) |
 | BS2 | a dropped promise, which no page states | [dropped-promises](dropped-promises.md) |
 | a level that arrives out of order | attempted and failed | expected failure; [late-and-future-levels](late-and-future-levels.md) |
@@ -49,7 +50,7 @@ A row of `KNOWN_BUGS.md` that joins several faults counts as tested if one of th
 | SI9, SI11, SI12, CU3, CU5, CU6, MP9, FL4, FL5, FL6, WC6, WC15 | not reached, or unchanged | **no test** |
 | WC17, WC19, WC23, WC24, FL8 | partly fixed | [checks-made-strict](checks-made-strict.md) |
 | WC16; FL7 | reviewed and kept; not reproducible | [checks-made-strict](checks-made-strict.md) |
-| WC25 | fixed but for five scripts that need old programs | [ported-reproducers](ported-reproducers.md) |
+| WC25 | fixed | [ported-reproducers](ported-reproducers.md) |
 | FL3 | fixed | [checks-made-strict](checks-made-strict.md) |
 | WC2, WC3, WC20; WC21 in part | fixed | [excuses-of-the-audit](excuses-of-the-audit.md) |
 | WC4, WC7 | tightened, but WC7 still skips first boots | [age-of-a-plc-scan](age-of-a-plc-scan.md), [cut-off-page-showed-released-lockout](cut-off-page-showed-released-lockout.md) |

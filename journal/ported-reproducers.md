@@ -59,3 +59,8 @@ A tester ran the 226 scripts on 210266ca, with their files in memory. 199 passed
 Two of the ported scripts now set `design_storm_mm_per_h = 0`, since safe depths leave their tanks to the model. One expects the opposite of before, because a deployment now counts any flow. No port was seen to fail on the commit that had its bug.
 
 217 of them ran again 24 commits later. `plc_boot_counter_repeats_epoch` failed in 1 of 21 runs, with 465 L not booked but distinct epochs. Its set-up does not wait for the meter's first reading, which may explain that; it was not traced.
+
+## At the end of the round
+
+All 226 scripts ran on bf6bc8ca with the second port, the programs of 839d36b and 12c0ac0, and their files in memory. 221 passed at once, and three once the Python module lay beside the programs.
+`stale_copy_undoes_revocation` timed out in its set-up under a load of over 100, waiting for its first spill, and passed when repeated; that was not traced. `wide_junction_drops_branches` shows CL7, so `run_all.py` exits 1.

@@ -27,3 +27,5 @@ Without the attempt all three counts are 0. The flag also ranks the stores for r
 
 **Test.** `OutdatedView.KnownBugAResumedHistorianReportsAnOutdatedStoreAsCurrent`, an expected failure. It checks the stored fields from which `/api/state` derives the phase and `missing_sites`.
 Its first version did not show the bug, because a historian that has just booted is `catching_up` for 12 ticks while it awaits its peer.
+
+**At full size it lasts longer.** [The last check](final-check-at-full-size.md) was served such a page 6.1 real seconds after the resume, and failed by it.
